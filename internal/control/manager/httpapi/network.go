@@ -69,7 +69,7 @@ func (s *Server) registerNetworkRoutes() {
 	register(s, api.RouteRevokeNode, "Revoke node", s.revokeNode)
 	register(s, api.RouteGetTopology, "Get topology", s.getTopology)
 	register(s, api.RouteApplyTopology, "Apply topology", applyTopology)
-	registerRead(s, api.RouteGetWhatIf, "Predict failure", s.predictFailure)
+	register(s, api.RouteGetWhatIf, "Predict failure", s.predictFailure)
 }
 
 func listLinks(cluster view.Reader, input *listLinksInput) (api.LinkList, error) {
@@ -151,6 +151,15 @@ func applyTopology(ctx context.Context, input *applyTopologyInput) (api.Topology
 	})
 }
 
-func (s *Server) predictFailure(cluster view.View, input *objectRead) (api.WhatIf, error) {
-	return admission.PredictFailures(admission.Input{State: cluster.State, Now: s.config.Replica.GetTime()}, input.ID)
+// predictFailure answers one request at a time, because each may plan for hundreds of streams.
+func (s *Server) predictFailure(ctx context.Context, input *objectRead) (api.WhatIf, error) {
+	if err := s.predictions.Acquire(ctx, 1); err != nil {
+		return api.WhatIf{}, api.NewProblem(api.ProblemOverloaded, "the request ended while it waited for other predictions: %v", err)
+	}
+	defer s.predictions.Release(1)
+	cluster, err := s.readView(ctx)
+	if err != nil {
+		return api.WhatIf{}, err
+	}
+	return admission.PredictFailures(admission.Input{State: cluster.State, Now: s.config.Replica.GetTime(), GetCancellation: ctx.Err}, input.ID)
 }

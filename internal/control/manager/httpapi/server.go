@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/archive"
@@ -50,6 +51,7 @@ type Server struct {
 	operations huma.API
 	// allowedMethods is keyed by the path of a route.
 	allowedMethods map[string][]string
+	predictions    *semaphore.Weighted
 	// tokenRoutes holds every route that takes a token.
 	tokenRoutes []api.Route
 	// Each transport has its own connection to the leader, so that one kind of request cannot use up the streams or the flow-control window of another.
@@ -63,7 +65,7 @@ type Server struct {
 // NewServer returns a Server with every route.
 func NewServer(config Config) *Server {
 	s := &Server{
-		config: config, mux: http.NewServeMux(), operations: newOperationRegistry(),
+		config: config, mux: http.NewServeMux(), operations: newOperationRegistry(), predictions: semaphore.NewWeighted(1),
 		allowedMethods: map[string][]string{}, readTransport: NewReplicaTransport(config.Credentials),
 		changeTransport: NewReplicaTransport(config.Credentials), nodeTransport: NewReplicaTransport(config.Credentials),
 	}
