@@ -17,7 +17,9 @@ so it reserves little more than the arcs across the cut. It is an ordinary parti
 | Protected bypasses, 3 s after the failure | 365 | 47 s |
 | Reconnections, 2 s after it | 82 | 0.75 s |
 
-A reconnection must fit I3, so it cannot use spare that is reserved for other failures. I did not examine how many of the 82 that explains.
+Over all 180 pairs, 644 of 77,975 have none. On real processes, with 18 relays and two adjacent ones killed on four busy cores, the longest gap fell from 7.2 s to 0.9 s.
+
+A reconnection must fit I3, so it cannot use spare that is reserved for other failures. I did not examine how many of those receivers that explains.
 It replaces an earlier bypass, whose other receivers lose their second protection for 2 s. Grafting onto that bypass would avoid this, but needs a second planner for plans with several sources.
 
 The ledger holds spare by failure, so it counted a stream twice if two failures detoured it over one arc: a bypass lacked 41.1 Mbit/s where 17.6 was true.
