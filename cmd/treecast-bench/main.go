@@ -40,7 +40,7 @@ func main() {
 		newPeakCommand("silent", "Measure the CPU time of the peak's streams without data", peak.Load{StreamCount: 400, RateScale: 0.2, HasFeeds: true, IsSilent: true}),
 		newPeakCommand("cpu-loss", "Run peak, and take half of the cores for 1 s before the kill", peak.Load{StreamCount: 400, RateScale: 0.2, HasFeeds: true, CPULossPercent: 50}),
 	)
-	root.AddCommand(newGatewayCommand())
+	root.AddCommand(newGatewayCommand(), newCeilingCommand())
 	if root.Execute() != nil {
 		os.Exit(1)
 	}

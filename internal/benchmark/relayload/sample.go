@@ -19,7 +19,7 @@ type sample struct {
 	CPUCores, IterationsPerSecond  float64
 	SentPayloadBps, BusiestLinkBps float64
 	ShardCount                     int
-	BusiestLoopLoad                float64
+	BusiestLoopLoad, BusyLoopCount float64
 	PeakMemoryBytes                uint64
 	AllocationCount                uint64
 	ResentCount, SuspicionCount    uint64
@@ -68,7 +68,9 @@ func compareReadings(first, last *reading) sample {
 		ShardCount:          len(last.status.Shards),
 	}
 	for index, before := range first.status.Shards {
-		result.BusiestLoopLoad = max(result.BusiestLoopLoad, (last.status.Shards[index].BusyTime-before.BusyTime).Seconds()/seconds)
+		load := (last.status.Shards[index].BusyTime - before.BusyTime).Seconds() / seconds
+		result.BusiestLoopLoad = max(result.BusiestLoopLoad, load)
+		result.BusyLoopCount += load
 	}
 	for index := range min(len(first.status.Links), len(last.status.Links)) {
 		before, after := first.status.Links[index], last.status.Links[index]

@@ -63,15 +63,19 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 	return errors.Join(err, group.Wait())
 }
 
-func buildNodeOptions(self identity, endpoints *endpoints) node.Options {
+// newUncheckedIdentity has no certificate. Those are checked only in handshakes, which are not measured.
+func newUncheckedIdentity() link.Identity {
 	privateKey := make([]byte, curve25519.ScalarSize)
 	_, _ = rand.Read(privateKey) // It cannot fail.
+	return link.Identity{
+		GetKey: func() ([]byte, []byte) { return privateKey, nil }, VerifyPeer: func(string, []byte, []byte) error { return nil },
+	}
+}
+
+func buildNodeOptions(self identity, endpoints *endpoints) node.Options {
 	options := node.Options{
 		ID: self.ID, Address: "127.0.0.1:0", Period: self.Period, ShardCount: self.ShardCount, CoreCount: runtime.GOMAXPROCS(0),
-		// Certificates are checked only in handshakes, which are not measured.
-		Identity: link.Identity{
-			GetKey: func() ([]byte, []byte) { return privateKey, nil }, VerifyPeer: func(string, []byte, []byte) error { return nil },
-		},
+		Identity: newUncheckedIdentity(),
 	}
 	if self.ID != relayID {
 		options.NewGateway = endpoints.newGateway
