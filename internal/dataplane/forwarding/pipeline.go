@@ -11,7 +11,7 @@ import (
 const (
 	// pipelineDepth is the number of packets that follow one before its stream gets it.
 	pipelineDepth   = 4
-	streamCacheSize = 512
+	streamCacheSize = 4096
 	// sinkPrefetchSize is how much of a Sink a delivery is expected to touch.
 	sinkPrefetchSize = 10 * prefetch.LineSize
 )
