@@ -57,6 +57,10 @@ func (a *slabAllocator) populateFirstSpares() {
 	}
 }
 
+// useHugePages follows populateFirstSpares in a shard. Its many streams spread the packets of
+// a batch over as many pages, and its host has idle cores for the faults. See journal/shards.md.
+func (a *slabAllocator) useHugePages() { _ = unix.Madvise(a.regions[0], unix.MADV_HUGEPAGE) }
+
 func (a *slabAllocator) AllocateSlab() []byte {
 	var slab []byte
 	select {
