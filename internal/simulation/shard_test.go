@@ -160,3 +160,19 @@ func TestLanesKeepTheirLinkBusyWhileTheRelayIsLate(t *testing.T) {
 		t.Errorf("latency is %v behind a relay that stops for 16 ms at a time", latency)
 	}
 }
+
+// The first shard carries the streams of all others on the links with one lane, so it must not batch for longer either.
+func TestALatencyLimitAppliesToTheFirstShard(t *testing.T) {
+	t.Parallel()
+	network := startNetworkWithOptions(t, buildLongChain(), Options{Seed: 1, SelectShardCount: func(string, *rand.Rand) int { return 8 }})
+	submitRequest(t, network, newInterview(new(200.0)))
+	waitUntilActive(t, network)
+	first := network.getNode("a3").engine
+	if first.FindStream(network.getStream("interview").number) != nil || !first.HasLatencyLimit() {
+		t.Error("expected a first shard that lacks the stream and has its latency limit")
+	}
+	submitRequest(t, network, admission.DeleteStream{ID: "interview"})
+	if !network.RunUntil(10*time.Second, func() bool { return !first.HasLatencyLimit() }) {
+		t.Error("the latency limit has outlasted its stream")
+	}
+}

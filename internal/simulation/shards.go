@@ -12,7 +12,7 @@ import (
 )
 
 // maxShardJitter is the most by which a shard's iteration starts late. It gives the shards of a relay a random order.
-const maxShardJitter = 200 * time.Microsecond
+const maxShardJitter = 5 * time.Microsecond
 
 // shardSet holds the shards of a relay. Each further one is a node with only an engine, an event loop and a socket.
 type shardSet struct {

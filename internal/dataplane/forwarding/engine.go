@@ -12,6 +12,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -71,9 +72,10 @@ type Engine struct {
 	isBlackhole bool
 	deferral    deferral
 	// inflowBps is the sum of Stream.computeInflowBps.
-	inflowBps             int64
-	receiveBufferSize     int
-	maxLatencyStreamCount int
+	inflowBps         int64
+	receiveBufferSize int
+	// maxLatencyStreamCount is that of all shards, because the first one carries the others' streams on links with one lane.
+	maxLatencyStreamCount *atomic.Int64
 
 	shard        shardState
 	sessions     sessionTable
@@ -110,6 +112,7 @@ func New(config Config) *Engine {
 		load:       loadMonitor{oldestArrival: monotime.Never},
 		pool:       streamlog.Pool{Allocator: config.Allocator},
 	}
+	engine.maxLatencyStreamCount = &atomic.Int64{}
 	engine.sessions = newSessionTable(engine)
 	engine.keyWorkspace.Mode = config.PayloadMode
 	engine.transmit = func(index PeerIndex) { engine.peers[index].transmit(engine.steppedAt) }

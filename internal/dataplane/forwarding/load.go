@@ -77,7 +77,7 @@ func (e *Engine) SelectBatchInterval(normal time.Duration) time.Duration {
 }
 
 // HasLatencyLimit reports whether the node has a stream with max_latency_ms.
-func (e *Engine) HasLatencyLimit() bool { return e.maxLatencyStreamCount > 0 }
+func (e *Engine) HasLatencyLimit() bool { return e.maxLatencyStreamCount.Load() > 0 }
 
 // YieldFeeds stops all standby feeds on the node's links. They return within feedRestoreTime of the latest call.
 // Feeds that yield only to lag would fill a shared host, and leave no CPU time for a failover.

@@ -3,6 +3,7 @@ package forwarding
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
@@ -15,8 +16,9 @@ import (
 
 // ShardGroup connects the shards of one relay. Its methods are safe for concurrent use.
 type ShardGroup struct {
-	inboxes []inbox
-	wake    func(shardIndex int)
+	inboxes               []inbox
+	wake                  func(shardIndex int)
+	maxLatencyStreamCount atomic.Int64
 }
 
 // ShardCommand is work for another shard's engine.
@@ -87,6 +89,7 @@ func (e *Engine) JoinShards(now monotime.Time, group *ShardGroup, shardIndex int
 	e.shard.isPending = false
 	if count := len(group.inboxes); count > 1 {
 		e.shard.group, e.shard.index, e.shard.count = group, shardIndex, count
+		e.maxLatencyStreamCount = &group.maxLatencyStreamCount
 		e.shard.handovers = make([]handover, count)
 	}
 	if shardIndex > 0 {

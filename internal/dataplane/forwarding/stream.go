@@ -107,7 +107,7 @@ func (s *Stream) configure(now monotime.Time, entry nodeapi.Stream) {
 func (s *Stream) countInTotals(sign int) {
 	s.engine.inflowBps += int64(sign) * s.computeInflowBps()
 	if s.entry.HasMaxLatency {
-		s.engine.maxLatencyStreamCount += sign
+		s.engine.maxLatencyStreamCount.Add(int64(sign))
 	}
 }
 
