@@ -162,3 +162,8 @@ Trivial functions cost up to 1 µs for each wake-up, so I expected TLB misses to
 program's text changed nothing. Longer periods also gain less than I thought: 8 ms for every node saves a fifth for each packet.
 With warm caches this machine needs 0.6 µs to open a payload and 7 µs for each kernel batch. That, the headers and the wake-ups
 are about 8 of the 18 cores at 0.2.
+
+## The sources' prefetch
+
+`treecast-bench peers` needed a tenth more CPU time than with `dbaeebd`. Profiles of its four nodes put all of that in the source gateway, and there in the first access to each
+stream's state: the split into pipelines had dropped the prefetch of the next sources. With it, the source took 0.44 cores instead of 0.58, in one run each, against 0.50 with `dbaeebd`.

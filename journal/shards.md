@@ -27,6 +27,9 @@ and one run claims at most half of it. `TestAStalledClaimTakesNoCapacityAndPasse
 
 The mutex is held for arithmetic only, a few times for each batch. A thread that is descheduled inside it still holds up that link in the other shards.
 
+The shared pacer first had only the assumed depth of 5 ms. A full link then fell 3.8 s behind a relay that stopped for 16 ms at a time. It now has the deepest one that any lane has proven,
+and a loss on one lane ends that for all.
+
 ## Lanes on one pair of ports
 
 The first design gave each lane its own source port, because GRO joins the datagrams of one flow and the kernel steers a message by its first datagram.
@@ -60,8 +63,34 @@ The runtime's monitor thread then takes about 5% of the relay's CPU time, so a n
 Each lane has hellos, so an idle relay with eight shards would wake eight loops and send eight times the hellos. The shards therefore start with the first table that has a stream.
 A link that is up then keeps one lane until all new ones are up, and only then moves its streams, so that no detour starts.
 
+## Measurements
+
+All are from seven cores of a machine whose other cores were busy, where equal runs differ by a third. Gateways that verify every byte cost three times what the relay does,
+so 30 Gbit/s through them did not fit. `treecast-bench ceiling` replaces them with neighbours that only speak the link protocol. Gbit/s with 3,500 streams, seeds 1 to 3:
+
+| | One shard | Four | Ratio |
+| --- | --- | --- | --- |
+| At first | 5.2, 4.7, 4.2 | 21.2, 21.2, 21.1 | 4.1, 4.5, 5.0 |
+| With the two changes below | 8.3, 5.3, 4.7 | 23.6, 26.3, 23.7 | 2.9, 5.0, 5.1 |
+
+The machine was two thirds idle at the start of the run with 8.3. The ratio exceeds four because each shard has a quarter of the streams in its cache: one shard with 875 streams carried 5.2 to 8.3.
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| 4,096 entries in the stream cache, not 512 | Two shards: 7.5, 8.4, 6.7 became 8.4, 9.4, 7.4 | Yes |
+| Huge pages for all of a shard's logs | Four shards: 18.9, 18.9, 21.2 became 18.9, 26.5, 21.0. At 14 Gbit/s, 1.3 µs for each kB instead of 1.6 | Yes |
+| Huge pages for the heap | No change | No |
+| Twice the scheduler's prefetch distance | No change | No |
+| A period of 1 ms for four shards at 3 Gbit/s | 1.27 cores instead of 1.40 | No |
+
+A packet costs 1.3 to 1.6 µs. A relay without failover, repair and pacing took 0.57 to 0.65 µs over loopback on the same cores. About a third of the time is cache misses on the state of
+streams, of which each has less than one packet in a batch. The budget's mutex does not show in the profile. At this cost 16 shards would carry about 95 Gbit/s, which was not run.
+
+A node with one shard costs what it did: `BenchmarkChain` took 78 to 85 µs before and 74 to 92 after, in five alternating runs.
+
 ## Faults that the tests found
 
 - The lowest bits of a Fibonacci hash put none of 11 streams in one of four shards. The lane is now the highest bits, reversed.
 - A first shard that read too slowly for the others did not tell its children that it was late, because it had no stream of its own.
 - A link test saw the budget's byte count fall when another shard returned a claim, and reported a third of the capacity.
+- The first shard batched for 8 ms beside an overloaded neighbour, although it carried a stream with `max_latency_ms` for another shard.
