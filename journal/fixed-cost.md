@@ -2,25 +2,38 @@
 
 ## Where the time goes
 
-`treecast-bench peak` with [link windows](link-window.md) and before the changes below, from `perf` on a 32-core Zen 5 virtual machine. The host was 88% busy,
-with 7% steal time and 106,000 context switches a second. Relays waited for a core for 30% to 47% of the time.
+`treecast-bench peak` after the changes below and in [stopped-feeds.md](stopped-feeds.md), from `perf` on a slow 32-core Zen 5 virtual machine with 0.1% steal time.
+It took 24.4 cores, and its gap was 214 ms. On that machine `c0872c7` had 108 ms on 22.7 cores, and the build before these changes 490 ms on 24.8.
+Faster machines give this build about 100 ms.
 
-| Work | Percent of the 32 cores |
+| Phase, ms | Half of the receivers | 90% | 99% | The last | The limit |
+| --- | --- | --- | --- | --- | --- |
+| Gap at the relay's death | 58 | 115 | 167 | 214 | About 15, plus a packet spacing of up to 50 at this rate scale |
+| Detection | | | 68 | | 6: two hello intervals |
+
+| Percent of the time | Computing | Sending | Waiting for a core | Idle |
+| --- | --- | --- | --- | --- |
+| Relays | 15 | 7 | 27 | 52 |
+| Gateways | 8 | 0.5 | 41 | 51 |
+
+| Work | Cores |
 | --- | --- |
-| The engine's receive path | 25.8: payload 5.8, store 4.2, delivery 3.3, header 2.4, control frames 1.8 |
-| Kernel send | 11 |
-| Kernel receive | 8.4 |
-| The link scheduler | 8.4 |
-| Stalls in prefetches, which the rows above partly include | 7.3 |
-| Go's scheduler and sysmon | 7.5 |
-| Sealing | 3.4 |
-| The agent | 2.7 |
-| The emulated WAN | 2.5 |
-| The gateway's step | 2.4 |
-| Stream updates | 2 |
-| The managers | 1.6 |
+| Idle | 5.5 |
+| Kernel send; receive | 3.5; 2.6 |
+| The receive pipeline, mostly waiting for prefetches | 3.0 |
+| Parking and waking the loop | 2.3 |
+| Sealing and copying into batches; the link scheduler | 1.9; 1.9 |
+| Opening payloads; headers | 1.9; 1.0 |
+| Storing packets; delivering them | 1.3; 1.0 |
+| The managers and all HTTP | 1.3 |
+| The emulated WAN | 0.9 |
+| The rest of the loop | 2.0 |
+| The agent, Go's monitor thread and the rest | 1.8 |
 
-No row dominates. `silent` took 13.5 cores on the same machine, where `c0872c7` took 8.4: nearly all of it wake-ups with cold caches.
+No row dominates. The last receivers are behind the longest detours, of six to nine hops, whose feeds have yielded. Each hop costs its delay and a batch, in both directions:
+4 to 6 ms on a fast machine, and 12 to 14 ms once the relays lag and batch for 8 ms. The relay that dies is also the one that lags most, and its lag lengthens its neighbours' suspicion timeout.
+
+An earlier profile, at 7% steal time, had the same shape. `silent` took 13.5 cores there, where `c0872c7` took 8.4: nearly all of it wake-ups with cold caches.
 
 ## What no longer wakes a node
 
@@ -33,8 +46,8 @@ No row dominates. `silent` took 13.5 cores on the same machine, where `c0872c7` 
 | A suspicion updated every stream with a branch on the link | Only those that it feeds |
 
 Together with the gateway's event-driven step and the agent's delta reports, `silent` fell from 11.0 to 8.3 cores in one quiet pair of runs. The parts were not measured alone.
-`TestSilentStreamsCostFewWakeUpsUpdatesAndDatagrams` guards the counts. What remains periodic: hellos, 42 a second for each link; markers, 5 a second for each stream; history samples,
-10 a second; table status, 4 a second for each neighbour; and the watch's heartbeat.
+`TestSilentStreamsCostFewWakeUpsUpdatesAndDatagrams` guards the counts. What remains periodic: hellos, 42 a second for each link; markers, 5 a second for each stream; a gateway's history samples,
+10 a second; table status, one in 4 s for each neighbour; and the watch's heartbeat.
 
 ## Goroutines beside the loop
 
@@ -49,6 +62,7 @@ In one run each node drew every variant at random, and a regression on its traff
 | Two processors | -0.6 | -1.1 | No |
 | Hellos every 24 ms from an end that sends no packet | -1.4 | -0.2 | No |
 | A branch that yields is not scheduled (another run) | -0.1 | +0.2 | No |
+| Payloads are prefetched while sealing, not while scheduling (another run) | +1.5 | +0.9 | No |
 
 The same regression gave 2.4 µs for a packet into a relay, 1.1 µs for one out of it, and 2.3 µs at a gateway. An iteration costs about 100 µs at either.
 

@@ -16,7 +16,7 @@ The first loop was my own remedy for the third. The simulation had shown that de
 
 ## Each change
 
-One run each on a host with 3% to 12% steal time. The gap of `cpu-loss` is the longest from 1 s after the shortage.
+One run each on a host with 3% to 12% steal time, on which a compiler may have run too. The gap of `cpu-loss` is the longest from 1 s after the shortage.
 
 | Variant | `peak`: gap, ms | `cpu-loss`: gap, ms |
 | --- | --- | --- |
