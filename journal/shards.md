@@ -65,8 +65,9 @@ A link that is up then keeps one lane until all new ones are up, and only then m
 
 ## Measurements
 
-All are from seven cores of a machine whose other cores were busy, where equal runs differ by a third. Gateways that verify every byte cost three times what the relay does,
-so 30 Gbit/s through them did not fit. `treecast-bench ceiling` replaces them with neighbours that only speak the link protocol. Gbit/s with 3,500 streams, seeds 1 to 3:
+All are from seven cores of a machine whose other cores were busy, where equal runs differ by a third. Gateways that verify every byte cost two to three times what the relay does,
+so 30 Gbit/s through them ran only at idle priority beside other work. Two such runs lost nothing, and batched for 8 ms as in an overload. The others were starved and failed.
+`treecast-bench ceiling` replaces the gateways with neighbours that only speak the link protocol. Gbit/s with 3,500 streams, seeds 1 to 3:
 
 | | One shard | Four | Ratio |
 | --- | --- | --- | --- |
@@ -86,7 +87,7 @@ The machine was two thirds idle at the start of the run with 8.3. The ratio exce
 A packet costs 1.3 to 1.6 µs. A relay without failover, repair and pacing took 0.57 to 0.65 µs over loopback on the same cores. About a third of the time is cache misses on the state of
 streams, of which each has less than one packet in a batch. The budget's mutex does not show in the profile. At this cost 16 shards would carry about 95 Gbit/s, which was not run.
 
-A node with one shard costs what it did: `BenchmarkChain` took 78 to 85 µs before and 74 to 92 after, in five alternating runs.
+A node with one shard costs what it did: `BenchmarkChain` took 78 to 85 µs before and 74 to 92 after, in five alternating runs. `treecast-bench idle` took 0.060 to 0.084 cores before and 0.055 to 0.089 after, in seven.
 
 ## Faults that the tests found
 

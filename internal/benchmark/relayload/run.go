@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// warmUpTime lets the links come up and the stream logs fill.
-	warmUpTime = 5 * time.Second
+	// warmUpTime lets the links come up, the stream logs fill, and the backlog of their page faults drain.
+	warmUpTime = 10 * time.Second
 	// The gateways' periods are no multiples of the relay's, so packets reach it in every phase of its loop.
 	sourcePeriod = 531 * time.Microsecond
 	sinkPeriod   = 1031 * time.Microsecond
