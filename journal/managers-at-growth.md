@@ -185,11 +185,36 @@ started another round of bypasses and invalidated every cached exposure, so the 
 
 The price is that a cut-off by two such links gets no reconnection of its own, but ends with one of the faults or with the stream's bypass. A relay's failure keeps its pace.
 
+### At full size, on a busy machine
+
+`treecast-bench control --seed 7 --phases idle,flapping --duration 12s`, on the idle time of the machine, of which it got 17 cores during the creates and 10 during the flaps. One run, without an election.
+
+| Phase | Admitted a second | Leader; both followers; nodes, cores | Median and slowest overview; metrics, ms |
+| --- | --- | --- | --- |
+| 4,000 creates | 151 | 4.8; 8.0; 4.5 | 295, 1,186; 294, 413 |
+| Idle | | 0.72; 1.48; 2.26 | 67, 285; 129, 151 |
+| 2,000 creates while 5% of the links flap | 43 | 3.5; 3.9; 3.1 | 955, 5,576; 2,208, 11,202 |
+
+A create then took 32 ms on the leader and 53 ms on the followers. Few nodes had their watch on the leader; a third of them would add about 0.3 cores to its idle load.
+In the last phase, a twelfth of the leader's time listed the streams for events and dated alarms. Both now read each plan once, which this run predates.
+
+## Where it breaks at 1,000 relays and 10,000 streams
+
+- **The planner breaks first.** In `BenchmarkGrowth` with `-growth-relays 1000 -growth-streams 10000`, a plan takes 138 ms, six times as long as at 300 relays. Twelve workers of the followers thus make at most 90 a second.
+  The ranking of a candidate is quadratic in the relays, and takes more than half of that. The table of prices has 12 MB and takes an eighth.
+- **The limits on work do not grow with the network,** so little is left to improve a candidate. The mean expected gap is 65 ms, and 2,246 streams were refused.
+  That benchmark does not defragment, and I did not find out how many of them a better plan would admit.
+- **A stream can have at most 2,000 receivers,** so the feeds to nine in ten of 3,300 sites are invalid.
+- **One host cannot measure the rest.** `treecast-bench control --relays 1000 --sites 3300 --streams 10000` admitted about 50 streams a second on the busy machine until that paused it.
+  When all 4,300 nodes then connected again, the benchmark ran out of its 20,000 file descriptors. Each manager had 1.1 to 1.2 GB with fewer than 1,400 streams, and no election occurred.
+- **By extrapolation,** the leader's idle load follows the nodes and the receivers, and would be 2 to 3 cores. Each round of table updates wakes 3.3 times as many nodes within the same 300 ms.
+
 ## What stands in the way
 
-- **Creates.** The planner is most of the time, and 44% of that is cache misses in the ledger's spare rates.
-- **Flapping links.** At 100 relays and 1,500 streams, creates fell from 63 to 16 a second. A link that is down for 2 s makes its streams replan until its third
-  failure, and each change of the outage makes the reads compute every exposure again. New plans do not yet avoid such links.
-- **Bookings.** 36 a second in that run. With 1,500 bookings at growth size, the peak ledger takes the leader 35 ms for each, and 8 ms under its mutex.
+- **Creates.** The planner is 45% of the followers' time and 38% of the leader's, and no function in it has more than a tenth. The rest is spread over the history, the tables, garbage and snapshots.
+  1,000 creates a second would need a plan in 8 ms, and less work costs the failover gap.
+- **Idle.** Of the leader's 0.66 cores in the profile, the reads take 0.16, the history 0.13, reports 0.08 and garbage 0.08. A read still visits every stream, at a cache miss or more for each.
+  Each receiver's record is written again 2, 16 and 128 s after its start, so the history is busy long after a burst.
+- **Reads during changes.** Each new or changed stream is judged when it is read, and during flaps so are its exposures. A read that only formats needs a worker that judges as reports arrive.
+- **Bookings.** The leader's own searches still compute the exact peak of every arc, which takes as long as the plan.
 - **Failures.** [Elections](elections-under-load.md) and [cut-off receivers](reconnection.md) have their own entries.
-- **The nodes' fixed cost.** Each report is a request of its own, which a follower forwards by itself. At full size that was a sixth of the idle leader.
