@@ -121,6 +121,9 @@ func (b *blockBuilder) collectChoices() {
 			choice.estimate = b.ranking.reattachWeights[v]
 		}
 		b.ranking.choices = append(b.ranking.choices, choice)
+		if !choice.needsMeasurement && b.slackTable.isLoaded() {
+			return // Such a network has no lookahead, so a farther relay wins only if its reattachment makes the tree lighter.
+		}
 	}
 }
 

@@ -94,6 +94,8 @@ func convertToUnits(rateBps int64, unitsPerBps float64) uint16 {
 	return uint16(min(int64(float64(rateBps)*unitsPerBps), slackUnitCount))
 }
 
+func (t *slackTable) isLoaded() bool { return len(t.rows) > 0 }
+
 // findPrice returns an approximation of pricer.computeSparePrice, if t has one.
 func (t *slackTable) findPrice(backup, protected edgeIndex) (price float32, found bool) {
 	if int(protected) >= len(t.rows) || int(backup) >= len(t.rows[protected]) || t.edges[backup].halfPrice < 0 {
