@@ -173,7 +173,7 @@ With seed 52817, which played no part in this, a plan took 21.6 ms in place of 3
 
 The peak of a booking's period took a sweep over the bookings that overlap it, and a copy of nearly every row of the ledger: on the follower, on the leader, under the leader's mutex and in each replica's apply.
 Now the rates of those bookings are first summed as if all were concurrent and shared no spare. Only an arc on which that leaves too little gets its exact peak, so every answer is the same.
-A follower also plans on that bound wherever it overstates the load by at most an eighth of the free capacity. In a week of bookings, staging fell to 0.01 cores and the apply to 0.04.
+A follower also plans on that bound wherever it overstates the load by at most an eighth of the free capacity. At 39 bookings a second, staging then took 0.01 cores and the apply 0.04.
 
 ### Flapping links
 
@@ -186,6 +186,19 @@ started another round of bypasses and invalidated every cached exposure, so the 
   Each stream then needs one bypass, at 64 a second. A new stream's base plan avoids the set's backbone links, which costs the leader nothing when a follower plans.
 
 The price is that a cut-off by two such links gets no reconnection of its own, but ends with one of the faults or with the stream's bypass. A relay's failure keeps its pace.
+
+### Before and after, on five cores
+
+One run each, one after the other, with everything on five cores of the busy machine. The later build also has the work on [elections](elections-under-load.md) and the tables.
+
+    treecast-bench control --seed 7 --relays 160 --sites 250 --streams 600 --manager-cores 2 --clients 80 --request-rate 15 --duration 8s --phases steady,bookings
+
+| | `69e966f` | Now |
+| --- | --- | --- |
+| Creates a second | 30 | 64 |
+| Bookings a second | 41 | 87 |
+| Median and slowest 1% at 15 creates a second, ms | 740; 1,488 | 229; 691 |
+| Slowest overview and metrics at that rate, ms | 505; 284 | 105; 74 |
 
 ### At full size, on a busy machine
 
