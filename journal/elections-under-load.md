@@ -35,6 +35,7 @@ Go has no priorities, and a goroutine needs a processor even on its own thread. 
 
 The lateness is the sum over 40 ticks of what each waited beyond 10 ms, at most 100 ms each. The maximum would have let one pause lengthen the next failover by seconds.
 Relays announce nothing, so a leader also allows three times its slowest recent round on the witnesses.
+It also makes two whole attempts before it steps down, because a timeout closes the connections, and the rest of 1.5 s did not suffice for new ones.
 The cost is that a leader which is overloaded and then pauses or is cut off is replaced up to 4 s later.
 
 With 160 relays and everything on four cores, trips of up to 650 ms caused no election in 80 s.

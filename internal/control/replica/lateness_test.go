@@ -71,6 +71,20 @@ func TestLeaderKeepsItsTermWhileTheWitnessesSlowDown(t *testing.T) {
 	})
 }
 
+func TestLeaderKeepsItsTermAfterOneLateRound(t *testing.T) {
+	runClusterTest(t, 3, 6, func(t *testing.T, c *testCluster) {
+		time.Sleep(settleTime)
+		leaderID, _ := c.waitForLeader()
+		c.relayDelay.Store(int64(2 * time.Second))
+		time.AfterFunc(time.Second, func() { c.relayDelay.Store(int64(700 * time.Millisecond)) })
+		if err := c.replicas[leaderID].ConfirmLeadership(t.Context()); err != nil {
+			t.Errorf("the leadership has ended: %v", err)
+		}
+		c.relayDelay.Store(0)
+		time.Sleep(settleTime)
+	})
+}
+
 func TestOnePauseAddsLittleLateness(t *testing.T) {
 	var measured lateness
 	measured.addSample(time.Minute)

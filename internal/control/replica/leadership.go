@@ -173,11 +173,12 @@ func (l *leadership) saveIndex(quorum witness.Quorum, index uint64) error {
 	if index > 0 {
 		position = unpackPosition(l.term, index)
 	}
-	ctx, cancel := context.WithTimeout(l.lifetime, saveTimeout+l.node.lateness.getTimeoutExtension())
-	defer cancel()
-	for {
-		err := l.node.witnesses.SavePosition(ctx, quorum, unpackTerm(l.term), position)
-		if !errors.Is(err, witness.ErrNoQuorum) || ctxtime.Sleep(ctx, retryInterval) != nil {
+	startedAt := time.Now()
+	for attemptCount := 1; ; attemptCount++ {
+		err := l.node.witnesses.SavePosition(l.lifetime, quorum, unpackTerm(l.term), position)
+		// A pause of this process ends the first attempt, however well the witnesses answer.
+		isOverdue := attemptCount > 1 && time.Since(startedAt) >= saveTimeout+l.node.lateness.getTimeoutExtension()
+		if !errors.Is(err, witness.ErrNoQuorum) || isOverdue || ctxtime.Sleep(l.lifetime, retryInterval) != nil {
 			return err
 		}
 	}
