@@ -38,5 +38,7 @@ Relays announce nothing, so a leader also allows three times its slowest recent 
 It also makes two whole attempts before it steps down, because a timeout closes the connections, and the rest of 1.5 s did not suffice for new ones.
 The cost is that a leader which is overloaded and then pauses or is cut off is replaced up to 4 s later.
 
+A campaign used to restart after at most 650 ms, also while it waited for the witnesses. One start of all managers at full size thus spent five terms. It now waits for their answer.
+
 With 160 relays and everything on four cores, trips of up to 650 ms caused no election in 80 s.
 At full size, with the leader on 2.5 cores and only this change, elections fell from 11 to 2, both after the queue above had stalled the leader for a minute.

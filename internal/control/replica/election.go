@@ -134,7 +134,9 @@ func (n *node) advanceElectionTimer() {
 	if !n.log.committed.Members.isVoter(n.config.ID) || n.disk.isStalled() {
 		return
 	}
-	if e.remainingTicks--; e.remainingTicks <= 0 {
+	// A call to the witnesses has its own timeout. A campaign that restarted sooner would never get their answer.
+	isCallingWitnesses := e.phase == phaseChecking || e.phase == phaseClaiming
+	if e.remainingTicks--; e.remainingTicks <= 0 && !isCallingWitnesses {
 		e.enterPhase(phaseChecking)
 		n.checkClaim(n.startPreVote)
 	} else if e.silentTicks == warmUpTickCount {

@@ -85,6 +85,22 @@ func TestLeaderKeepsItsTermAfterOneLateRound(t *testing.T) {
 	})
 }
 
+func TestCampaignWaitsForSlowWitnesses(t *testing.T) {
+	runClusterTest(t, 3, 6, func(t *testing.T, c *testCluster) {
+		time.Sleep(settleTime)
+		leaderID, followerIDs := c.waitForLeader()
+		expected := c.replicas[leaderID].GetStatus().Term + 1
+		c.relayDelay.Store(int64(800 * time.Millisecond))
+		c.stopReplicas(leaderID)
+		c.waitForLeader()
+		if actual := c.replicas[followerIDs[0]].GetStatus().Term; actual != expected {
+			t.Errorf("the term is %d, expected %d", actual, expected)
+		}
+		c.relayDelay.Store(0)
+		time.Sleep(settleTime)
+	})
+}
+
 func TestOnePauseAddsLittleLateness(t *testing.T) {
 	var measured lateness
 	measured.addSample(time.Minute)
