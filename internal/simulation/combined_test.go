@@ -69,6 +69,7 @@ func TestCombinedSeedsThatFoundDefects(t *testing.T) {
 		"a victim plays on after the answer":                      514,
 		"a deferred source starts a booking with its backlog":     783,
 		"a new merge repeats the end of a deleted one":            2624,
+		"a displaced stream returns after the loss of a disk":     1128,
 		"a stream that starts with a backlog stays late":          3334,
 		"a stalled source reads past the end of a booking":        5505,
 		"a restarted gateway sends a taker beside its partner":    8176,

@@ -98,6 +98,7 @@ func (r *Receiver) configureTake(now monotime.Time, output *Interval, rank uint6
 func (r *Receiver) computeEarliestDueTime(now monotime.Time, output *Interval, latency time.Duration) monotime.Time {
 	begunAt, checkpoint, clock := r.env.UnheldAt, &r.env.Options.Checkpoint, r.env.Clock
 	output.awaitsClock = false
+	timeout := latency + plan.MaxGap
 	if begunAt == 0 { // the hold has begun with this process
 		switch dueAt, hasBegun := checkpoint.FindTakeDueTime(now, r.info.Number, output.URL); {
 		case !hasBegun:
@@ -109,6 +110,7 @@ func (r *Receiver) computeEarliestDueTime(now monotime.Time, output *Interval, l
 			return now
 		default:
 			begunAt = min(now, clock.ConvertToLocal(now, time.Unix(0, int64(output.takenAt))))
+			timeout = latency // The previous process may have cut at the taker's first message.
 		}
 	}
 	if !clock.Origin.IsZero() {
@@ -118,7 +120,7 @@ func (r *Receiver) computeEarliestDueTime(now monotime.Time, output *Interval, l
 			}
 		}
 	}
-	return begunAt.Add(latency + plan.MaxGap)
+	return begunAt.Add(timeout)
 }
 
 // cutTakes runs before outputs get the messages of a step. It returns when the next take is due.
