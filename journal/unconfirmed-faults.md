@@ -13,3 +13,4 @@ None has a reproduction on an unloaded machine, or a test.
 | The same | Outputs had no fresh content for 7.7 s after a pause, a restore and a kill, with managers of `78c6add`. Four reruns did not show it |
 | The benchmark | Two of three quiet runs of `peak` at `51c7045` had violations, and none of three at `78c6add`. Their kinds were not recorded |
 | Combined schedule 41881 | A pair that got its outputs back while its first gateway had a backlog started them 1 s late. The seed passes since links have [windows](link-window.md), but no fix aimed at it |
+| A run of the simulation on a loaded machine | `TestOverloadHurtsNoCompliantStream`, which is deterministic, panicked once in `streamlog.Pool.get` on a zero `bufferID` in the free list. Later runs passed |

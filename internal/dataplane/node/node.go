@@ -164,8 +164,9 @@ func newNode(options Options, socket udpbatch.Conn) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
+	hasWorkers := options.NewGateway != nil || options.ShardCount == 0
 	node := &Node{
-		options: options, socket: socket, requestedBufferSize: SocketBufferSize, transmitter: startTransmitter(socket, options.NewGateway != nil),
+		options: options, socket: socket, requestedBufferSize: SocketBufferSize, transmitter: startTransmitter(socket, hasWorkers),
 		poller: events, moderator: newModerator(options.Period, options.NewGateway != nil), slabs: newSlabAllocator(),
 		commands: make(chan func(monotime.Time), commandQueueLength),
 		changes:  make(chan struct{}, 1),

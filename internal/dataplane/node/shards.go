@@ -98,6 +98,9 @@ func (n *Node) startShardsIfDue(ctx context.Context, update *nodeapi.Update) err
 	var openErr error
 	err := n.Execute(ctx, func(monotime.Time) {
 		others, openErr = n.openShards(shardCount - 1)
+		if shardCount > 1 {
+			n.transmitter.hasWorkers = false // The shards have the cores.
+		}
 		if openErr != nil {
 			s.runLoop(func() error { return openErr })
 		}
