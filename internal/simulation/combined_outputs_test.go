@@ -47,6 +47,7 @@ func TestOutputSeedsThatFoundDefects(t *testing.T) {
 		"a URL moves to a drained standby over a link that is down": 21347,
 		"the URL of a gateway that cannot send moves to the site":   593,
 		"the site's only URL moves to a paused gateway":             1249,
+		"the site's URL moves to a holder that reads slowly":        606,
 	} {
 		t.Run(defect, func(t *testing.T) {
 			t.Parallel()
@@ -61,6 +62,8 @@ func TestTransferSeedsThatFoundDefects(t *testing.T) {
 		"a transfer ends before the source has the update":     294,
 		"a URL moves from a gateway that gets the update late": 146,
 		"a URL moves to a gateway that gets the update late":   176,
+		"the gateway that has a URL is killed during its move": 623,
+		"the gateway that has a URL is paused during its move": 607,
 	} {
 		t.Run(defect, func(t *testing.T) {
 			t.Parallel()

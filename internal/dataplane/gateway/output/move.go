@@ -7,6 +7,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/schedule"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // A change of an output's key only changes which gateways are eligible for its lease (I4). The cut is at the first message
@@ -38,6 +39,8 @@ type moveState struct {
 	eligible eligibility
 	// followsStream is set if the partner sends the output under the lease of the stream, until it first claims this one.
 	followsStream bool
+	// partnerSeenAt is the latest time at which a partner without the lease was reachable.
+	partnerSeenAt monotime.Time
 	// Messages with a mark below firstMark are those of an absent partner that sends them without a lease.
 	firstMark nodeapi.Mark
 }
@@ -55,7 +58,7 @@ func (s *siteOutputs) isMoved() bool { return s.move.LeaseID != 0 }
 // getRevision identifies the move in a claim. It is never zero.
 func (s *siteOutputs) getRevision() uint32 { return uint32(s.move.At)<<1 | 1 }
 
-// isAgreed reports whether the partner has the same move in its table, and sends only under the lease.
+// isAgreed reports whether the partner has the same move in its table, and sends only under this lease.
 func (s *siteOutputs) isAgreed() bool { return s.lease.GetPartnerClaim().Revision == s.getRevision() }
 
 // isPartnerWithoutLease reports whether the partner may still send the output as it did before the first move.
@@ -99,14 +102,14 @@ func (s *siteOutputs) precedesMove() bool {
 func (s *siteOutputs) prepareMovedLease(now monotime.Time) {
 	s.followsStream = s.followsStream && !s.lease.HasPartnerClaimed()
 	s.sendsAlone = s.sendsAlone && !s.lease.WasInterrupted()
-	if !s.sendsAlone {
+	if !s.sendsAlone && !s.followsStream {
 		s.lease.Revision = s.getRevision()
 	}
-	if s.eligible == eligiblePartner {
-		s.lease.TakeoverDelay = math.MaxInt64
-	}
 	if s.isPartnerWithoutLease() && s.lease.IsPartnerReachable(now) {
-		s.lease.PartnerActedAt = now
+		s.partnerSeenAt = now
+	}
+	if s.eligible == eligiblePartner || now.Sub(s.partnerSeenAt) < plan.MinLeaseTimeout {
+		s.lease.TakeoverDelay = math.MaxInt64
 	}
 }
 

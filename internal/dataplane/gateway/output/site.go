@@ -177,7 +177,7 @@ func (s *siteOutputs) prepareTakeover(now monotime.Time) {
 		}
 	case s.isCreatedOnAir && r.playout.Len()+s.queue.Len() > 0:
 		s.lease.IsUrgent = true
-		if s.lease.IsPartnerReachable(now) && !s.hasOnlyNewOutputs(now) {
+		if !s.isMoved() && s.lease.IsPartnerReachable(now) && !s.hasOnlyNewOutputs(now) {
 			s.lease.PartnerActedAt = max(s.lease.PartnerActedAt, s.createdAt) // It may be sending them without a lease.
 		}
 	}
