@@ -119,7 +119,7 @@ func (s *siteOutputs) step(now monotime.Time, messages []playout.Message) monoti
 	s.discardSent(now)
 	if messages = nil; isExclusive && !isQueued && (!s.hasQueueingOutput() || s.isSoleSender() || !s.lease.IsEchoLate(now)) {
 		var releaseAt monotime.Time
-		s.hasBacklog = s.queue.GetDelay(now) > 0
+		s.hasBacklog = s.queue.GetDelay(now) > plan.MaxLateness
 		messages, releaseAt = s.releaseMessages(now)
 		deadline = min(deadline, releaseAt)
 		s.recordProgress(now, messages)

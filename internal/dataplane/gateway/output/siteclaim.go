@@ -53,9 +53,6 @@ type unsentMessage struct {
 	writtenAt monotime.Time
 }
 
-// maxClaimLag is how long a message may wait for its pacing or a worker, within maxRepeatTime.
-const maxClaimLag = 2 * plan.HeartbeatInterval
-
 // pushMessages does not pace a backlog, which has a speed of its own.
 func (s *siteOutputs) pushMessages(queue *sendpool.Queue, messages []playout.Message) {
 	rateBps := s.receiver.info.RateBps
@@ -98,13 +95,12 @@ func (s *siteOutputs) clearSendQueues() {
 }
 
 // countUnsent returns how many of the latest messages are in a send queue, and how many are there or in a driver.
-func (s *siteOutputs) countUnsent(now monotime.Time) (queuedCount, unsentCount int) {
+func (s *siteOutputs) countUnsent() (queuedCount, unsentCount int) {
 	for _, output := range s.outputs {
 		if queueing, isQueueing := output.Handle.(driver.QueueingOutput); isQueueing {
 			unsentCount = max(unsentCount, queueing.CountUnsent())
 		} else if queue := output.Adapter; queue != nil && queue.CountUnsent() > 0 {
-			oldest := s.unsent[max(len(s.unsent)-queue.CountUnsent(), 0)]
-			if !s.isSoleSender() && (s.hasBacklog || now.Sub(oldest.writtenAt) >= maxClaimLag) {
+			if s.hasBacklog && !s.isSoleSender() { // The workers may be too late for maxRepeatTime.
 				queue.Drain()
 			}
 			queuedCount = max(queuedCount, queue.CountUnsent())
@@ -123,7 +119,7 @@ func (s *siteOutputs) claimProgress(now monotime.Time) {
 	}
 	var queuedCount, unsentCount int
 	if len(s.unsent) > 0 {
-		queuedCount, unsentCount = s.countUnsent(now)
+		queuedCount, unsentCount = s.countUnsent()
 	}
 	sentCount := max(len(s.unsent)-unsentCount, 0)
 	for sentCount < len(s.unsent)-queuedCount && now.Sub(s.unsent[sentCount].writtenAt) > plan.MaxLateness {
