@@ -17,7 +17,7 @@ The table says which gateways may send each output: `URLs`, `SiteURLs` and `Part
 | The partner lacks the first move | An output from the site's key follows the stream's lease until the partner claims its own. One from a gateway's key stays there while that gateway answers echoes |
 | When is a drained gateway free | When it reports no lease that its partner could hold |
 
-The lease's state machine is unchanged. A claim has two more fields, in those heartbeats that need them.
+The lease's state machine is unchanged. A claim has three more fields, in those heartbeats that need them.
 
 ## Options
 
@@ -35,6 +35,8 @@ Wrong guesses, each found by a seed:
 - That a gateway which still sends without a lease may claim the move. Its partner then took over from that claim while it went on (output seed 389). It now claims the move only once it has heard the partner.
 - That contact means that the partner has heard. A gateway that had been unable to send repeated two messages on its return (seed 593).
 - That the latest move tells who sends without a lease. After three moves that one gateway had missed, both sent for 300 ms. The move now keeps its first gateway.
+- That a gateway which still follows the stream's lease may claim the move. It could yet take over, and a slow partner sent without contact (output seed 606).
+- That a late gateway should send all of its messages before the cut. That lost nothing, but delayed the new gateway's by up to 1.3 s in 6 of 900 transfer schedules. The new one now skips them, as a counted discontinuity.
 
 `TestMovesLoseAndRepeatNothingWheneverTheirTablesArrive` draws up to four moves, tables up to 1.5 s late and a drain.
 
@@ -52,8 +54,25 @@ Wrong guesses, each found by a seed:
 
 ## Pacing a site's outputs
 
-The claim now trails the send queue, so the loop no longer waits for those sends. Three rules keep a takeover within its 20 ms. A batch counts as confirmed only from when it has left.
-The loop sends what has waited 8 ms. The workers stop 12 ms after the last step that had the lease. At 74 Mbit/s a cut-off holder repeated 16 ms, and a killed or paused one nothing.
+The claim now trails the send queue, so the loop no longer waits for those sends. Two rules keep a takeover within its 20 ms. A batch counts as confirmed only from when it has left,
+and the workers stop 12 ms after the last step that had the lease. At 74 Mbit/s in virtual time, a cut-off holder repeated 16 ms, and a killed or paused one nothing. A backlog above 50 ms is not paced.
+
+A sender on one of four cores sent an even 80 Mbit/s for 10 s, on a machine with a load of 60. The longest queue at a port of 100 Mbit/s in each second, from the kernel's timestamps:
+
+| Output of a pair's site | KiB |
+| --- | --- |
+| `dbaeebd` | 31 to 52 |
+| The loop sends the whole queue once a message has waited 8 ms | 20 to 27, and 77 to 136 in 10 of 22 seconds |
+| A backlog above 20 ms is not paced | 16 to 28, and 104 to 184 in 5 of 33 seconds |
+| A backlog above 50 ms is not paced, chosen | CHOSEN |
+
+A single gateway needed 14 to 28 KiB in the same runs, and `dbaeebd` 26 to 87.
+
+## The cost of one paced output
+
+At 200 Mbit/s the output's gateway moves 0.58 to 0.61 Gbit/s for each core, against 0.74 to 0.79 at `dbaeebd`. The input's gateway, which paces nothing, has fallen from 0.91 to 0.95 to 0.80 as well.
+Of 510 more samples in a profile, 240 are in the scheduler, 120 in stack growth and most others in more and smaller sends. Bursts of 1.2 ms need a wake-up each, which is the price of the even spacing.
+A worker that waits for the timer itself, and so keeps its stack, gave 0.52, 0.54 and 0.59 against 0.50, 0.58 and 0.57 in alternating runs. That is no gain, so it was dropped. At 20 Mbit/s both builds have 0.20 to 0.23.
 
 ## A take between two times
 

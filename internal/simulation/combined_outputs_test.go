@@ -58,12 +58,13 @@ func TestOutputSeedsThatFoundDefects(t *testing.T) {
 
 func TestTransferSeedsThatFoundDefects(t *testing.T) {
 	for defect, seed := range map[string]uint64{
-		"a URL moves to a gateway that is catching up":         234,
-		"a transfer ends before the source has the update":     294,
-		"a URL moves from a gateway that gets the update late": 146,
-		"a URL moves to a gateway that gets the update late":   176,
-		"the gateway that has a URL is killed during its move": 623,
-		"the gateway that has a URL is paused during its move": 607,
+		"a URL moves to a gateway that is catching up":          234,
+		"a transfer ends before the source has the update":      294,
+		"a URL moves from a gateway that gets the update late":  146,
+		"a URL moves to a gateway that gets the update late":    176,
+		"the gateway that has a URL is killed during its move":  623,
+		"the gateway that has a URL is paused during its move":  607,
+		"the gateway that has a URL is catching up at its move": 403,
 	} {
 		t.Run(defect, func(t *testing.T) {
 			t.Parallel()

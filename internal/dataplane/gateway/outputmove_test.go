@@ -573,3 +573,20 @@ func TestURLThatIsReplacedDuringItsMoveLosesNothing(t *testing.T) {
 	joined.messages = slices.Concat(joined.messages, n.decoders["a "+replacingURL].messages, n.decoders["b "+replacingURL].messages)
 	n.expectReception(siteURL, packetCount, reception{ssrcs: "1"}, smoothGap)
 }
+
+func TestBacklogOfTheFormerGatewayDoesNotDelayAMovedOutput(t *testing.T) {
+	n, originals := newKeyNetwork(t, "a", nil)
+	gatewayFaults["cut"](n, "a", 2500*time.Millisecond)
+	n.advance(100 * time.Millisecond)
+	n.setSourceStart(moveTime)
+	for _, id := range []string{"a", "b"} {
+		n.setOutputKey(id, originals[id], "b", nil)
+	}
+	n.advance(networkLatency + maxProgressSkew)
+	received := n.decoders[siteURL].messages
+	delay := time.Duration(n.packetCount-getPacketIndex(received[len(received)-1])) * packetInterval
+	count := n.getNode("b").measure().Receivers[1].DiscontinuityCount
+	if got := n.summarizeReception(siteURL, n.finish()); delay > networkLatency+maxRepeatTime || count != 1 || got.repeatCount > 0 {
+		t.Errorf("the output got %+v with a delay of %v and %d discontinuities, expected the latency and 1", got, delay, count)
+	}
+}

@@ -15,7 +15,7 @@ const (
 	minClaimSize  = 4 + 4 + 1 + 4 + streampos.Size
 	claimSize     = minClaimSize + 2
 	// outputClaimSize applies to a heartbeat in which any claim has an Output.
-	outputClaimSize = claimSize + 4 + 4
+	outputClaimSize = claimSize + 4 + 4 + 1
 
 	flagHearsDirectly = 1 << 0
 	flagNeedsClaims   = 1 << 1
@@ -56,10 +56,12 @@ type Claim struct {
 	LatencyMs uint16
 	// Output is zero for the lease of the whole stream. Revision identifies the table's latest change of that output.
 	Output, Revision uint32
+	// SkipsBacklog asks the next holder of an output to omit the messages that precede that change.
+	SkipsBacklog bool
 }
 
 func getClaimSize(claims []Claim) int {
-	if slices.ContainsFunc(claims, func(claim Claim) bool { return claim.Output|claim.Revision != 0 }) {
+	if slices.ContainsFunc(claims, func(claim Claim) bool { return claim.Output|claim.Revision != 0 || claim.SkipsBacklog }) {
 		return outputClaimSize
 	}
 	return claimSize
@@ -83,6 +85,10 @@ func (h *Heartbeat) Append(buffer []byte) []byte {
 		buffer = order.AppendUint16(claim.Progress.Append(order.AppendUint32(buffer, claim.ClockOffset)), claim.LatencyMs)
 		if size == outputClaimSize {
 			buffer = order.AppendUint32(order.AppendUint32(buffer, claim.Output), claim.Revision)
+			buffer = append(buffer, 0)
+			if claim.SkipsBacklog {
+				buffer[len(buffer)-1] = 1
+			}
 		}
 	}
 	return buffer
@@ -113,6 +119,7 @@ func (h *Heartbeat) Parse(data []byte) bool {
 		if len(fields) >= outputClaimSize {
 			claim.Output = order.Uint32(fields[claimSize:])
 			claim.Revision = order.Uint32(fields[claimSize+4:])
+			claim.SkipsBacklog = fields[claimSize+8] != 0
 		}
 		h.Claims = append(h.Claims, claim)
 	}

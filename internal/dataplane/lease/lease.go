@@ -31,11 +31,12 @@ type Key struct{ Stream, Output uint32 }
 // Lease is one gateway's view of a lease.
 type Lease struct {
 	termState
-	// The user sets Progress, ClockOffset, LatencyMs and Revision for the next Claim.
-	Progress    streampos.Position
-	ClockOffset uint32
-	LatencyMs   uint16
-	Revision    uint32
+	// The user sets Progress, ClockOffset, LatencyMs, Revision and SkipsBacklog for the next Claim.
+	Progress     streampos.Position
+	ClockOffset  uint32
+	LatencyMs    uint16
+	Revision     uint32
+	SkipsBacklog bool
 	// The user may set PartnerActedAt to the latest time at which it saw the partner's work.
 	PartnerActedAt monotime.Time
 	// TakeoverDelay is the least time from the partner's latest claim, or else from PartnerActedAt, to a takeover.
@@ -212,6 +213,6 @@ func (l *Lease) receiveClaim(now monotime.Time, claim Claim) {
 func (l *Lease) buildClaim() Claim {
 	return Claim{
 		Stream: l.key.Stream, Output: l.key.Output, Revision: l.Revision, Term: l.term, Rank: l.rank,
-		ClockOffset: l.ClockOffset, Progress: l.Progress, LatencyMs: l.LatencyMs,
+		ClockOffset: l.ClockOffset, Progress: l.Progress, LatencyMs: l.LatencyMs, SkipsBacklog: l.SkipsBacklog,
 	}
 }

@@ -3,6 +3,7 @@ package output
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/schedule"
@@ -37,15 +38,21 @@ func getEligibility(entry *nodeapi.Output, url string) eligibility {
 type moveState struct {
 	move     nodeapi.OutputMove
 	eligible eligibility
+	// movedAt is move.At on this gateway's clock.
+	movedAt monotime.Time
 	// followsStream is set if the partner sends the output under the lease of the stream, until it first claims this one.
 	followsStream bool
 	// partnerSeenAt is the latest time at which a partner without the lease was reachable.
 	partnerSeenAt monotime.Time
-	// Messages with a mark below firstMark are those of an absent partner that sends them without a lease.
+	// Messages with a mark below firstMark are those of a partner that is absent, or too late to send them.
 	firstMark nodeapi.Mark
 }
 
-func (s *siteOutputs) configureMove(move nodeapi.OutputMove, eligible eligibility) {
+func (s *siteOutputs) configureMove(now monotime.Time, move nodeapi.OutputMove, eligible eligibility) {
+	if move.At != s.move.At {
+		s.lease.SkipsBacklog = false
+		s.movedAt = min(now, s.receiver.env.Clock.ConvertToLocal(now, time.Unix(0, int64(move.At))))
+	}
 	s.move = move
 	s.eligible = eligible
 	if move.FirstGateway == s.lease.Entry.ID {
@@ -66,9 +73,12 @@ func (s *siteOutputs) isPartnerWithoutLease() bool {
 	return s.move.FirstGateway == s.lease.Entry.ID && !s.lease.HasPartnerClaimed()
 }
 
-// mayPartnerSendAlone reports whether an absent partner may send the messages that precede the move.
-func (s *siteOutputs) mayPartnerSendAlone() bool {
-	return s.isPartnerWithoutLease() || (s.move.FromGateway == s.lease.Entry.ID && !s.isAgreed())
+// startsAtCut reports whether a new holder omits the messages that precede the move. An absent partner may send them, and a late one has given them up.
+func (s *siteOutputs) startsAtCut() bool {
+	if s.lease.WasTakenOver() {
+		return s.isPartnerWithoutLease() || (s.move.FromGateway == s.lease.Entry.ID && !s.isAgreed())
+	}
+	return s.isAgreed() && s.lease.GetPartnerClaim().SkipsBacklog
 }
 
 // isSoleSender reports whether this gateway sends, and its partner knows that it must not take over. It then needs no contact.
@@ -98,12 +108,23 @@ func (s *siteOutputs) precedesMove() bool {
 	return s.receiver.playout.Len() > 0 && s.receiver.releasedMark < s.move.At
 }
 
+// isDelayingCut reports whether the first message after the move is due, and this gateway still has a backlog of earlier ones.
+func (s *siteOutputs) isDelayingCut(now monotime.Time) bool {
+	buffer := &s.receiver.playout
+	isLate := buffer.GetOldestAge(now) > buffer.GetLatency()+maxProgressSkew
+	hasSentAlone := s.eligible == eligiblePartner && s.move.FromGateway != ""
+	return hasSentAlone && isLate && now.Sub(s.movedAt) >= buffer.GetLatency() && s.precedesMove()
+}
+
 // prepareMovedLease precedes each update of the lease.
 func (s *siteOutputs) prepareMovedLease(now monotime.Time) {
 	s.followsStream = s.followsStream && !s.lease.HasPartnerClaimed()
 	s.sendsAlone = s.sendsAlone && !s.lease.WasInterrupted()
 	if !s.sendsAlone && !s.followsStream {
 		s.lease.Revision = s.getRevision()
+	}
+	if s.isSending {
+		s.lease.SkipsBacklog = s.isDelayingCut(now)
 	}
 	if s.isPartnerWithoutLease() && s.lease.IsPartnerReachable(now) {
 		s.partnerSeenAt = now

@@ -204,6 +204,8 @@ func (s *siteOutputs) getFixedRank(now monotime.Time) (rank lease.Rank, isFixed 
 		return math.MaxUint8, true
 	case !s.isSending:
 		return 0, s.eligible == eligiblePartner
+	case s.lease.SkipsBacklog:
+		return 0, true
 	case s.eligible == eligibleSelf, s.isPartnerUnawareOfProgress(), s.hasWaitedBacklog():
 		return math.MaxUint8, true
 	case s.eligible == eligiblePartner && (!s.precedesMove() || s.isAwaitingPeer(now)):
@@ -303,14 +305,16 @@ func (s *siteOutputs) startSending(now monotime.Time) {
 	if s.eligible == eligiblePartner {
 		s.receiver.set.schedules.Reconcile()
 	}
-	if s.lease.WasTakenOver() && s.mayPartnerSendAlone() {
+	isSkipping := false
+	if s.startsAtCut() {
 		s.firstMark = s.move.At
+		isSkipping = s.queue.Len() > 0 && s.precedesMove()
 	}
 	hasSent := s.sentThrough.Offset != 0
 	if len(s.outputs) == 0 || (!hasSent && !s.lease.WasTakenOver()) {
 		return
 	}
-	isExact := !hasSent || (!s.lease.WasTakenOver() && s.isComplete()) || s.isDisplaced(now)
+	isExact := !hasSent || (!s.lease.WasTakenOver() && s.isComplete() && !isSkipping) || s.isDisplaced(now)
 	if !isExact {
 		s.receiver.eventCount++ // a partner that failed may have sent more than it claimed
 	}

@@ -48,7 +48,7 @@ func (r *Receiver) configureSites(now monotime.Time, entry *nodeapi.Output, part
 		if site == nil {
 			site = r.newMovedSite(now, partner, move, findOutput(previousOutputs, url))
 		}
-		site.configureMove(move, getEligibility(entry, url))
+		site.configureMove(now, move, getEligibility(entry, url))
 		r.sites = append(r.sites, site)
 		sitesByURL[url] = site
 	}
