@@ -64,7 +64,7 @@ A sender on one of four cores sent an even 80 Mbit/s for 10 s, on a machine with
 | `dbaeebd` | 31 to 52 |
 | The loop sends the whole queue once a message has waited 8 ms | 20 to 27, and 77 to 136 in 10 of 22 seconds |
 | A backlog above 20 ms is not paced | 16 to 28, and 104 to 184 in 5 of 33 seconds |
-| A backlog above 50 ms is not paced, chosen | CHOSEN |
+| A backlog above 50 ms is not paced, chosen | 19 to 28 in two runs |
 
 A single gateway needed 14 to 28 KiB in the same runs, and `dbaeebd` 26 to 87.
 

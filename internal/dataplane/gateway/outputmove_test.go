@@ -578,6 +578,9 @@ func TestBacklogOfTheFormerGatewayDoesNotDelayAMovedOutput(t *testing.T) {
 	n, originals := newKeyNetwork(t, "a", nil)
 	gatewayFaults["cut"](n, "a", 2500*time.Millisecond)
 	n.advance(100 * time.Millisecond)
+	for _, node := range n.nodes {
+		node.table.ManagerClockOrigin = handoverTime.Add(-time.Duration(node.readClock()))
+	}
 	n.setSourceStart(moveTime)
 	for _, id := range []string{"a", "b"} {
 		n.setOutputKey(id, originals[id], "b", nil)
