@@ -68,6 +68,9 @@ A sender on one of four cores sent an even 80 Mbit/s for 10 s, on a machine with
 
 A single gateway needed 14 to 28 KiB in the same runs, and `dbaeebd` 26 to 87.
 
+On a machine with a load above 100, `TestEachOutputProtocolSurvivesPairFaultsOnFullLinks` saw a cut-off holder repeat 5 or 6 packets, where 4 are 20 ms, in 3 of 23 runs. It did in none of 7 runs before this work.
+The cause is not known. Those streams are too slow to be paced, and two of the three runs had it at the SRT output, which has no send queue.
+
 ## The cost of one paced output
 
 At 200 Mbit/s the output's gateway moves 0.58 to 0.61 Gbit/s for each core, against 0.74 to 0.79 at `dbaeebd`. The input's gateway, which paces nothing, has fallen from 0.91 to 0.95 to 0.80 as well.
