@@ -21,10 +21,10 @@ func (b builder) explainGap(affected receiver, interval history.Interval) Gap {
 	hasFailedPath := false
 	for _, failure := range b.timeline.Failures {
 		arc, isOnPath := findFailedArc(plan, affected.Site, failure.Scope)
-		if !isOnPath || !failure.Extent().Overlaps(interval) {
+		if !isOnPath || !failure.Extent().Overlaps(history.Interval{Start: interval.Start, End: getLatestCause(interval)}) {
 			continue
 		}
-		hasFailedPath = hasFailedPath || failure.Start <= getLatestCause(interval)
+		hasFailedPath = true
 		if plan.Backup[arc.To] != "" {
 			gap.Detour = tracePath(plan.Backup, arc.To)
 		}
@@ -35,6 +35,7 @@ func (b builder) explainGap(affected receiver, interval history.Interval) Gap {
 	longestStalls := selectLongestStalls(stalls)
 	stalledTime := min(measureCoverage(reach, stalls), interval.Duration())
 	gap.StalledMs = convertToMs(stalledTime)
+	gap.MostStalledNodeID = findMostStalledNode(stalls)
 	for _, stall := range longestStalls {
 		gap.Stalls = append(gap.Stalls, Stall{stall.Node, b.ConvertToSeconds(stall.Start), convertToMs(stall.Duration()), stall.FromHost})
 	}

@@ -107,6 +107,18 @@ func TestLongGapsAreCountedByCause(t *testing.T) {
 	}
 }
 
+func TestOverloadNamesItsNodeAndIgnoresALaterFailure(t *testing.T) {
+	kill := historytest.NewFault(killedAt+500*ms, workload.OpKill, "r1")
+	h := historytest.RecordHistory(t, historytest.HoldMessages(killedAt, time.Second), kill)
+	h.Stalls = []history.Stall{{Node: "studio", Interval: history.Interval{Start: killedAt, End: killedAt + 100*ms}}}
+	for start := killedAt; start < killedAt+time.Second; start += 20 * ms {
+		h.Stalls = append(h.Stalls, history.Stall{Node: "east", Interval: history.Interval{Start: start, End: start + 15*ms}})
+	}
+	if gap := BuildReport(h).WorstGaps[0]; gap.Cause != CauseOverload || gap.MostStalledNodeID != "east" || gap.Detour != nil {
+		t.Errorf("the gap is %+v, expected an overload of east without a detour", gap)
+	}
+}
+
 func TestTimeOfNodesAndHostsIsDividedByTheirCounters(t *testing.T) {
 	h := recordFailover(t)
 	const before, after = killedAt - 100*ms, killedAt + 900*ms

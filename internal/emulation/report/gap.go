@@ -47,6 +47,8 @@ type Gap struct {
 	// StalledMs is the time in which any node on those paths stalled, and Stalls holds the longest of these stalls.
 	StalledMs float64 `json:"stalled_ms"`
 	Stalls    []Stall `json:"stalls,omitempty"`
+	// MostStalledNodeID is the node on those paths whose event loop has the highest sum of stalls.
+	MostStalledNodeID string `json:"most_stalled_node,omitempty"`
 }
 
 // Stall is a time by which a node's event loop was late, or the transit of a bundle from the host FromHost to the node.
@@ -70,6 +72,9 @@ func (g Gap) DescribeCause() string {
 	parts := []string{string(g.Cause)}
 	if g.StalledMs > 0 {
 		parts = append(parts, fmt.Sprintf("stalls cover %.0f ms", g.StalledMs))
+	}
+	if g.Cause == CauseOverload && g.MostStalledNodeID != "" {
+		parts = append(parts, g.MostStalledNodeID+" stalled most")
 	}
 	for _, stall := range g.Stalls {
 		if stall.FromHost != "" {

@@ -86,6 +86,21 @@ func selectLongestStalls(stalls []*history.Stall) (longest []*history.Stall) {
 	return longest
 }
 
+// findMostStalledNode ignores the stalls of bundles. It returns "" if there are no others.
+func findMostStalledNode(stalls []*history.Stall) (nodeID string) {
+	sums := map[string]time.Duration{}
+	for _, stall := range stalls {
+		if stall.FromHost != "" {
+			continue
+		}
+		sums[stall.Node] += stall.Duration()
+		if sums[stall.Node] > sums[nodeID] {
+			nodeID = stall.Node
+		}
+	}
+	return nodeID
+}
+
 // measureCoverage returns the part of interval that lies in any of stalls, which all overlap it.
 func measureCoverage(interval history.Interval, stalls []*history.Stall) (covered time.Duration) {
 	starts, ends := make([]time.Duration, len(stalls)), make([]time.Duration, len(stalls))
