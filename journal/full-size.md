@@ -9,16 +9,27 @@
 3. One loop limits the busiest relays, so do two or four shards hold the rate? (Runs c)
 4. Do the later changes of the engine hold it, and does touching memory help more than it stalls the hosts' network? (Runs from d)
 
+## Answer
+
+The limit is the one event loop of the busiest relays. They must send 9 to 11 Gbit/s, which takes about all of a Zen 5 core and more than a Zen 3 core has. A host that loses a fifth of
+its time therefore overloads such a relay. One run of the late builds delivered everything and lost no reliable message, and no run at the full rate kept the promise of 300 ms.
+At 0.6 of the rate, two of three runs on quiet hosts kept that limit.
+
 ## Runs
 
-The hosts are Zen 5 virtual machines whose traffic goes through tunnels on their own cores. Their speed and the time that their hypervisors withhold change from minute
+The hosts are virtual machines, Zen 5 unless stated, whose traffic goes through tunnels on their own cores. Their speed and the time that their hypervisors withhold change from minute
 to minute, so no two runs had the same conditions. [Performance](../docs/performance.md#full-size) has the command. The relay dies at 25 s of 38.
+From runs b on, I left out the 2 to 10 hosts with the most steal in a short test beforehand. That predicted little. Each build also saved its history after the run, for the traces below.
 
 | Runs | Build | Differences |
 | --- | --- | --- |
 | a1, a2, a3 | `69e966f` | a3 has a rate scale of 0.5, and so 76 Gbit/s |
 | b1 to b7 | That, with records of whole batches | b3 to b7 touch 4 GiB of each host first. b2, b4 and b6 keep idle cores awake with busy loops of the lowest priority. b5 and b6 pin each relay to its own cores |
 | c1 to c4 | `0391c06` | c2 has `--shards 2`, and c3 `--shards 4` |
+| d1 to d3 | `82f0a81` | Zen 4. d2 and d3 have a rate scale of 0.6, and so 91 Gbit/s. d1 and d2 touch no memory |
+| e1 to e6 | `f6fa5be` | Zen 3, and a few Zen 4. e2, e5 and e6 have a rate scale of 0.6, and e4 of 0.8, which is 122 Gbit/s. e3 has `--shards 2` |
+| f1 to f4 | `2ba7de5` | f2 and f4 give relays their two send workers back, which the shards had replaced |
+| g1 to g3 | `502d382` | |
 
 Steal is that of the worst host over the run. A stall is a late loop or a late bundle. The gaps are each receiver's longest, at 50 / 90 / 99 / 100% of 17,176.
 
@@ -38,10 +49,26 @@ Steal is that of the worst host over the run. A stall is a late loop or a late b
 | c2 | 26 | 44% | 457 | 104.4 | 74.7 million | 931 / 9,599 / 28,808 / 45,817 | 96 |
 | c3 | 26 | 47% | 447 | 96.3 | 61.6 million | 816 / 10,119 / 34,992 / 52,608 | 111 |
 | c4 | 26 | 34% | 221 | 132.0 | 27.2 million | 318 / 8,431 / 19,864 / 30,711 | 69 |
+| d1 | 22 | 58% | 539 | 70.0 | 93.3 million | 4,755 / 23,234 / 43,857 / 45,604 | 60 |
+| d2 | 22 | 38% | 342 | 84.1 | 6.2 million | 166 / 4,986 / 14,466 / 25,655 | 59 |
+| d3 | 22 | 42% | 178 | 90.9 | 0 | 191 / 1,392 / 3,564 / 6,015 | 53 |
+| e1 | 28 | 11% | 133 | 133.5 | 7.0 million | 256 / 5,058 / 17,651 / 33,236 | 74 |
+| e2 | 28 | 12% | 130 | 91.1 | 0 | 64 / 114 / 176 / 264 | 60 |
+| e3 | 28 | 18% | 518 | 102.4 | 40.0 million | 629 / 8,601 / 25,777 / 44,987 | 113 |
+| e4 | 28 | 35% | 172 | 114.2 | 2.7 million | 238 / 3,956 / 11,991 / 28,018 | 70 |
+| e5 | 28 | 39% | 258 | 85.8 | 5.0 million | 136 / 3,984 / 15,058 / 29,708 | 60 |
+| e6 | 28 | 19% | 111 | 91.2 | 0 | 72 / 134 / 208 / 289 | 60 |
+| f1 | 24 | 31% | 228 | 141.4 | 11.8 million | 127 / 3,946 / 17,288 / 25,632 | 59 |
+| f2 | 24 | 28% | 340 | 140.5 | 8.0 million | 192 / 5,448 / 23,075 / 29,562 | 64 |
+| f3 | 24 | 32% | 183 | 152.2 | 0 | 112 / 310 / 4,136 / 4,832 | 61 |
+| f4 | 24 | 39% | 173 | 146.7 | 0.5 million | 116 / 257 / 5,429 / 6,588 | 60 |
+| g1 | 24 | 35% | 225 | 140.9 | 9.7 million | 195 / 5,222 / 23,520 / 38,169 | 60 |
+| g2 | 24 | 33% | 166 | 148.7 | 37,319 | 95 / 440 / 5,997 / 6,658 | 59 |
+| g3 | 24 | 44% | 255 | 142.3 | 1.6 million | 172 / 2,943 / 13,493 / 16,605 | 61 |
 
 ## Where the time goes
 
-The limit for the gap is what the simulation gives for nodes that work in no time, below. The phases of the failover are in ms, at 50 / 90 / 100% of the
+The limit for the gap at the death is 42 ms, which the simulation gives for nodes that work in no time. The phases of the failover are in ms, at 50 / 90 / 100% of the
 receivers behind the dead relay. The nodes' time is in percent of a core at the highest demand: computing / sending / waiting for a core / idle.
 
 | Run | Detect | Subscribe | Replay | Relays | Gateways |
@@ -60,20 +87,55 @@ receivers behind the dead relay. The nodes' time is in percent of a core at the 
 | c2 | 112 / 274 / 341 | 255 / 6,505 / 24,130 | 0 / 624 / 11,736 | 101 / 14 / 4 / 2 | 19 / 1 / 12 / 68 |
 | c3 | 103 / 156 / 164 | 311 / 3,794 / 17,968 | 0 / 525 / 16,609 | 119 / 22 / 1 / 0 | 18 / 1 / 13 / 68 |
 | c4 | 38 / 108 / 108 | 223 / 2,887 / 26,042 | 4 / 524 / 6,475 | 58 / 10 / 9 / 24 | 20 / 1 / 7 / 72 |
+| d1 | 121 / 186 / 251 | 1,195 / 9,710 / 24,094 | 0 / 705 / 16,511 | 49 / 12 / 18 / 21 | 16 / 1 / 16 / 67 |
+| d2 | 114 / 122 / 267 | 229 / 4,181 / 20,566 | 48 / 1,330 / 11,416 | 45 / 12 / 12 / 31 | 17 / 1 / 10 / 72 |
+| d3 | 113 / 127 / 127 | 106 / 315 / 2,509 | 76 / 1,952 / 10,267 | 38 / 11 / 9 / 41 | 16 / 1 / 8 / 75 |
+| e1 | 116 / 144 / 144 | 273 / 768 / 16,375 | 6 / 631 / 7,141 | 56 / 14 / 4 / 26 | 22 / 1 / 4 / 73 |
+| e2 | 26 / 38 / 38 | 52 / 100 / 293 | 52 / 296 / 584 | 45 / 12 / 3 / 40 | 18 / 1 / 3 / 79 |
+| e3 | 79 / 154 / 184 | 207 / 2,752 / 28,039 | 0 / 576 / 13,228 | 114 / 20 / 1 / 0 | 23 / 1 / 14 / 62 |
+| e4 | 110 / 139 / 139 | 178 / 463 / 12,536 | 30 / 496 / 8,761 | 55 / 12 / 5 / 28 | 20 / 1 / 5 / 74 |
+| e5 | 41 / 232 / 232 | 196 / 3,193 / 17,189 | 51 / 480 / 9,140 | 47 / 10 / 6 / 37 | 17 / 1 / 4 / 77 |
+| e6 | 39 / 46 / 46 | 62 / 96 / 277 | 124 / 264 / 585 | 44 / 12 / 4 / 39 | 18 / 1 / 3 / 78 |
+| f1 | 32 / 204 / 204 | 176 / 3,359 / 22,309 | 33 / 306 / 5,054 | 44 / 10 / 10 / 37 | 18 / 1 / 9 / 72 |
+| f2 | 36 / 69 / 162 | 108 / 2,719 / 20,173 | 56 / 520 / 6,010 | 53 / 11 / 13 / 25 | 18 / 1 / 10 / 70 |
+| f3 | 37 / 69 / 69 | 85 / 187 / 1,767 | 43 / 463 / 2,408 | 45 / 10 / 10 / 35 | 19 / 1 / 9 / 71 |
+| f4 | 99 / 102 / 111 | 82 / 166 / 392 | 420 / 826 / 992 | 45 / 10 / 11 / 35 | 18 / 1 / 8 / 72 |
+| g1 | 40 / 96 / 96 | 115 / 524 / 21,781 | 56 / 448 / 14,217 | 45 / 10 / 11 / 34 | 19 / 1 / 10 / 70 |
+| g2 | 45 / 216 / 216 | 83 / 385 / 1,283 | 28 / 438 / 2,011 | 42 / 10 / 8 / 40 | 19 / 1 / 8 / 72 |
+| g3 | 30 / 186 / 186 | 98 / 783 / 14,889 | 24 / 536 / 3,914 | 45 / 10 / 11 / 34 | 19 / 1 / 10 / 70 |
 
 ### Why the last ones were last
 
-I grouped the gaps above 300 ms by stream and time, and took the highest node of the stream's tree whose whole subtree was dark.
+For these runs I grouped the gaps above 300 ms by stream and time, and took the highest node of the stream's tree whose whole subtree was dark.
 
 | Runs | Origin of the gaps |
 | --- | --- |
-| a1, a2, b1 to b3, b6, c1, c4 | I traced a2 and c1: two to five saturated relays that shed streams. In a2 that was `chi`, on a host with 28% steal, then `den`, and `mke` after the death. The hosts were 60% idle, and no socket overflowed |
+| a2, c1 | Two to five saturated relays that shed streams. In a2 that was `chi`, on a host with 28% steal, then `den`, and `mke` after the death. The hosts were 60% idle, and no socket overflowed |
 | a3 | One host stopped for 110 ms, which gave gaps of 302 to 486 ms. The others followed the death, and had no stall above 70 ms: 326 streams caught up one after another |
-| b4, b5, b7 | I traced b4: one relay at a time shed streams for 1.4 to 2.3 s, `cvg` and then `cle`. Earlier gaps of up to 465 ms followed stalls of one host's network |
-| c2, c3 | Everywhere. An emulated relay's first shard reads all datagrams and copies them to the others. Repairs reached 65 Gbit/s |
+| b4 | One relay at a time shed streams for 1.4 to 2.3 s, `cvg` and then `cle`. Earlier gaps of up to 465 ms followed stalls of one host's network |
+| c2 | Everywhere. An emulated relay's first shard reads all datagrams and copies them to the others. Repairs reached 65 Gbit/s |
+| d2, d3 | `den`, `chi` and `dfw`. In d3, duplicates and repairs rose after a stall of 178 ms, and 227 streams were replanned before the death |
+| e1, e4 | `chi`, `den`, `atl` and `lax` from 8 s on. In e1 their hosts lost at most 4%, no link went down without a fault, and eight relays ran at 0.93 to 0.99 cores |
+| e2, e6 | None. Their violations are all latencies more than 300 ms above the lowest |
+| f3 | Relays near `sea` at first, and later `cle`, which shed streams for up to 4.8 s |
+| g1 to g3 | `den` on a host with 34% steal; `den` for 6 s after the death, and `rdu` at the end; `orl` and `tpa` on hosts with 25% and 44% |
 
-The busiest relays send 9 to 11 Gbit/s on 1.0 to 1.1 cores, so they have no slack. Their send workers add almost nothing, because waking a halted virtual core takes long:
+In runs g, the report gave 1% to 3% of the long gaps the cause `stall`, 68% to 89% `overload`, 7% to 26% `failure` and 3% to 4% `unknown`.
+
+In runs a and b the send workers raised a relay to only 1.0 to 1.3 cores, probably because waking a halted virtual core takes long:
 their threads waited for 0.2 to 1.0 cores while five were idle. Stalls start detours, whose duplicates grew to 10% of all link traffic even in runs that delivered everything. That is enough to saturate a relay for good.
+Repeated stalls also make links unstable, which is probably why the managers replan: up to 365 of the 400 streams had a new generation before the death.
+
+## What stands in the way
+
+- An emulated relay has one core. Its share of a host gives it one shard, and more shards are worse in the emulator (c2, c3, e3), because the links are emulated at one socket.
+  A socket for each shard, with one queue for each link, would let the runs show what shards gain. Send workers showed no gain beyond the noise (f1 to f4), but I could not try them on quiet hosts.
+- No cluster was both fast and quiet. Of the runs at the full rate with default settings, only c1 and e1 had no host above 25% steal, and both lost messages.
+
+## Simulation
+
+`TestBusiestRelayDiesAtFullRate` plays all streams on nodes that need no CPU time. Its stalls follow the gateways' loops in b5, the noisiest of four runs that I counted: 5.2 a second of 5 to 10 ms, 1.2 of up to 20 ms, 0.2 of up
+to 50 ms and 0.006 above. [Performance](../docs/performance.md#full-size) has the results. A first version ran for 4 s, and I stopped it at 63 GiB, because every late relay then kept 3.5 s of its logs.
 
 ## What the emulator got wrong
 
@@ -89,3 +151,4 @@ their threads waited for 0.2 to 1.0 cores while five were idle. Stalls start det
 The placement needed no change: the hosts' nodes took 1.3 to 3.9 cores. The busiest host sent 1.3 Gbit/s in 14,000 packets a second, and no tunnel's queue dropped any in runs c.
 
 Busy loops that keep idle cores awake lowered the reported steal to 5%, but raised the wait for a core from 13% to 21%. Pinning showed no effect beyond the noise. Both were dropped.
+Touching memory stayed: d3 lost nothing where d2 lost 6.2 million, and three of b3 to b7 lost nothing where neither b1 nor b2 did so. The noise could explain either.

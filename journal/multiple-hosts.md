@@ -8,6 +8,8 @@ the limit?
 
 ## Answer
 
+[Later runs](full-size.md) compress the traffic between the hosts, and reach the full rate. Without that:
+
 The network was the limit, so the number of machines is still unknown. Six 8-core machines held less
 than one 32-core machine: the peak passed once in two runs at 0.01, and never above that. I added no
 machines and did not try scale 1.
