@@ -30,6 +30,11 @@ The first two changes were not measured apart.
 
 A stall still extends the relay's log by its own length. After `cpu-loss`, that and the backlog add about 1.2 GB to all logs within a second.
 
+## A regression of the shared shortage
+
+At first a relay with contended neighbours called itself late only when it deferred streams. An independent check then stopped a relay for 60 of every 70 ms on a busy host.
+Its one stream was never deferred, and fell 7 s behind. The exception now ends after 1 s of lateness.
+
 ## Two regressions of the restart
 
 - The position followed the request as a separate frame, behind hundreds of other requests. A relay that got the request first passed it on without a position,

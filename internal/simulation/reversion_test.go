@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
@@ -118,7 +120,7 @@ func TestADetourThatIsAheadOutlastsTheSuspicion(t *testing.T) {
 }
 
 // A detour relieves a relay that is late by itself. If its neighbours lack CPU time too, it would only add to their load.
-func TestALateRelayLosesItsChildrenUnlessTheShortageIsShared(t *testing.T) {
+func TestALateRelayKeepsItsChildrenForASecondIfTheShortageIsShared(t *testing.T) {
 	t.Parallel()
 	for _, isShared := range []bool{false, true} {
 		network := startDiamond(t, false)
@@ -128,13 +130,16 @@ func TestALateRelayLosesItsChildrenUnlessTheShortageIsShared(t *testing.T) {
 		}
 		network.Run(time.Second)
 		network.failNode("near").minLag = plan.MaxLateness + feedLag
-		network.Run(time.Second)
-		var degradeCount uint64
-		for _, status := range network.getNode("receiver").engine.ListLinks() {
-			degradeCount += status.DegradeCount
+		isDegraded := func() bool {
+			return slices.ContainsFunc(network.getNode("receiver").engine.ListLinks(), func(s forwarding.LinkStatus) bool { return s.DegradeCount > 0 })
 		}
-		if (degradeCount == 0) != isShared {
-			t.Errorf("isShared=%v: the receiver has degraded its links %d times", isShared, degradeCount)
+		network.Run(900 * time.Millisecond)
+		if isDegraded() == isShared {
+			t.Errorf("isShared=%v: the receiver has degraded a link within 900 ms: %v", isShared, isDegraded())
+		}
+		network.Run(200 * time.Millisecond)
+		if !isDegraded() {
+			t.Errorf("isShared=%v: the receiver has degraded no link after 1.1 s", isShared)
 		}
 		checkPromises(t, network)
 	}

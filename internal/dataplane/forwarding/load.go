@@ -17,7 +17,7 @@ import (
 //
 //	above feedLag           batches grow, and standby feeds stop
 //	above overloadLag       so do the detours beside a path that still works
-//	above plan.MaxLateness  a relay's children move to their detours, unless its neighbours lack CPU time too
+//	above plan.MaxLateness  a relay's children move to their detours, after a second if its neighbours lack CPU time too
 //
 // deferral.go has what follows if the node still does not keep up.
 const (
@@ -148,13 +148,26 @@ func (e *Engine) areNeighborsContended() bool {
 func (p *peer) exchangeLoad() {
 	engine := p.engine
 	p.session.SetMinInterval(engine.load.batchInterval)
-	p.session.SetLoad(engine.load.advertised, engine.load.isOverloaded(), (engine.node.isDegraded || p.isLate()) && !engine.load.isShortageShared)
+	p.session.SetLoad(engine.load.advertised, engine.load.isOverloaded(), p.updateLateness(engine.steppedAt))
 	load, isOverloaded := p.session.GetLoad(), p.session.HasOverloadedEnd() && p.health != link.Down
 	isLagging := isOverloaded && p.session.GetLag() >= overloadLag
 	if load.YieldedFeedRank != p.load.YieldedFeedRank || load.MinPrecedence != p.load.MinPrecedence || isOverloaded != p.isOverloaded || isLagging != p.isLagging {
 		p.window.isCounted = false
 	}
 	p.load, p.isOverloaded, p.isLagging = load, isOverloaded, isLagging
+}
+
+// updateLateness reports whether to tell the peer that the node is late. In a shortage that the neighbours
+// share, it does so only once that has outlasted a stall, because the node may be far slower than they are (I12).
+func (p *peer) updateLateness(now monotime.Time) bool {
+	if !p.engine.node.isDegraded && !p.isLate() {
+		return false
+	}
+	if now.Sub(p.lateAt) > plan.MaxGap {
+		p.lateSince = now
+	}
+	p.lateAt = now
+	return !p.engine.load.isShortageShared || now.Sub(p.lateSince) >= maxStallDeficit
 }
 
 // mustYield reports whether an end of the branch's link lacks the CPU time for it.

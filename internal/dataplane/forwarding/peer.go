@@ -29,6 +29,8 @@ type peer struct {
 	isLagging    bool
 	branches     []*branch
 	window       linkWindow
+	// The node has been late on the link from lateSince to lateAt, with no long interruption.
+	lateSince, lateAt monotime.Time
 	// droppedAt is the latest link.Session.GetPeerDropTime that followDrops has seen.
 	droppedAt monotime.Time
 	// pacerDepth is the burst that the link's policer is declared or assumed to pass.
