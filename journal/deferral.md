@@ -41,3 +41,6 @@ A hold after 8 samples still failed overload seed 721. The mean now has 8 sample
 ## Open fault
 
 With socket buffers fixed at 16 MiB, one stream of the highest priority loses one message in priority seed 153. With buffers that grow it loses none. The cause is not traced.
+
+On a quiet machine and for 30 s, the final controller gave 58% at a CPU share of 0.55, but 9% at 0.67, where the gateway almost keeps up. The probable cause is that
+each return of all streams clears the deficits, so that all of them fall 300 ms behind again before the next deferral. Keeping the deficits after a lasting overload is untried.
