@@ -84,6 +84,7 @@ func TestCombinedSeedsThatFoundDefects(t *testing.T) {
 		"a victim returns when it loses the contested receiver":   31751,
 		"a booking's victim returns without that receiver":        3352,
 		"a pair with a backlog starts its outputs late":           41881,
+		"a take cuts at a message that the holder discards":       976,
 	} {
 		t.Run(defect, func(t *testing.T) {
 			t.Parallel()

@@ -107,6 +107,9 @@ func (s *siteOutputs) step(now monotime.Time, messages []playout.Message) monoti
 		s.setSending(false)
 		r.set.schedules.Reconcile()
 	}
+	if s.isSending { // A take must not cut at a message that the progress of a previous holder has skipped.
+		s.discardSent(now)
+	}
 	deadline := s.cutTakes(now)
 
 	// The claimed progress covers all the outputs, so they wait together for an earlier booking.
