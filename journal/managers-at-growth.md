@@ -233,3 +233,20 @@ In the last phase, a twelfth of the leader's time listed the streams for events 
 - **Reads during changes.** Each new or changed stream is judged when it is read, and during flaps so are its exposures. A read that only formats needs a worker that judges as reports arrive.
 - **Bookings.** The leader's own searches still compute the exact peak of every arc, which takes as long as the plan.
 - **Failures.** [Elections](elections-under-load.md) and [cut-off receivers](reconnection.md) have their own entries.
+
+## Full size on a quiet machine
+
+Two runs of `2ba7de5` on 32 cores, each stopped after 400 s, so the phases after the first relay's death did not run. Neither had an election.
+
+| | Seed 7 | Seed 9 |
+| --- | --- | --- |
+| Idle leader, cores | 0.55 | 0.70 |
+| 100 creates a second: admitted; 99th percentile, s | 99; 0.55 | 27; 15. Of 1,501, 849 were refused |
+| The busiest relay dies: streams; half and all re-protected, s | 3,465; 29; 67 | 3,515; 39; 80 |
+| Creates meanwhile: admitted a second; 99th percentile, s; failed | 31; 126; 861 of 6,790 | 10; 126; 2,744 of 8,120 |
+| Partial bypasses that a fresh plan confirmed | 13 of 16 | 15 of 16 |
+
+The leader used 7.4 to 7.6 of its 8 cores during the re-protection, and the followers 9 to 10 of their 16.
+
+One regression is not confirmed. With leaders paused less than 5 s apart, answers took up to 8.2 s in 4 of 7 runs, against a limit of 2 s that `69e966f` met in 3 of 3.
+The delays cluster at 2, 4 and 8 s, which points to the doubling of the agents' watch timeout.

@@ -86,3 +86,9 @@ The node must apply `Start` and `TakeRank` at their time, as it applies `StartAt
 
 Without tests, the packages `gateway`, `input`, `output`, `pipeline`, `schedule` and `driver` have 6,400 lines, against 5,700 in the one package of `dbaeebd`. The four deleted files had 506, and their replacement has about 280.
 All the packages together have 14,700 against 12,800, because the workers and the drivers' fixes added 1,300.
+
+## Faults that longer sweeps found
+
+Four of 10,000 combined schedules that had passed before failed with this design. In seeds 1128 and 2285, a gateway that had lost its disk waited for the timeout of a silent taker,
+so the displaced stream returned. In seed 976, a take cut at a message that the partner had claimed. These are fixed, although that take still skips 450 ms of the taker's start.
+Seed 9410 is open: a taker is deleted 40 ms after its gateway's restart, and its last message leaves between two of the stream that has returned.
