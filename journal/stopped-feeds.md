@@ -62,3 +62,17 @@ A node that is short by itself keeps 300 ms, so that the streams which fit keep 
 The managers bypass a link that has gone down three times, also if a stalled host was the cause. Each bypass doubles its streams for a while, on relays that have no time for it.
 
 On a full host, the fair scheduler gives the whole shortage to the busiest relays. The one with 0.36 cores of work was runnable for 97% of the time, while 6 cores were idle.
+
+## All changes against `69e966f`
+
+Alternating runs on one machine. Each cell has the steal time in percent, and the longest gap in ms.
+
+| Case | Before | After |
+| --- | --- | --- |
+| `peak` | 10.9: 50,977, with 15 million lost. 4.5: 276. 1.1: 160 | 10.1: 343. 2.6: 152. 0: 105 |
+| `full-rate` | 8.5: 7,103. 2.1: 206. 0.1: 238 | 12: 1,374. 1.8: 157. 0.1: 100 |
+| `cpu-loss`, from 1 s after the shortage | 11.3: 16,199, with 1.2 million lost. 2.1: 2,063. 0.1: 2,200 | 9.8: 8,675. 1.0: 1,333. 0.3: 768 |
+| Cores of the quietest `peak`; of `silent` | 23.5; 8.1 | 25.7; 7.1 |
+
+Before a late relay's exception ended after 1 s, quiet runs of `cpu-loss` on other machines had 116, 253, 125 and 950 ms. That limit may have cost some of the gain; it was not measured alone.
+Earlier builds of these changes still collapsed in `peak` at 11% and at 20% to 26% steal time, and lost 12 to 40 million messages.
