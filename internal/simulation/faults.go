@@ -37,6 +37,13 @@ func (n *Network) RestoreDisk(nodeID string) { n.getNode(nodeID).disk = n.getNod
 // SetPaused freezes or resumes a node.
 func (n *Network) SetPaused(nodeID string, isPaused bool) { n.failNode(nodeID).isPaused = isPaused }
 
+// SetBlackhole makes a relay discard every stream packet while its links stay up, or ends that. A restart ends it too.
+func (n *Network) SetBlackhole(relayID string, isBlackhole bool) {
+	for _, shard := range n.failNode(relayID).shards.all {
+		shard.engine.SetBlackhole(isBlackhole)
+	}
+}
+
 // SetIsolated cuts a node off from the managers only, or reconnects it.
 func (n *Network) SetIsolated(nodeID string, isIsolated bool) {
 	n.getNode(nodeID).isIsolated = isIsolated
