@@ -215,6 +215,10 @@ type BranchStatus struct {
 	Peer    PeerIndex
 	Class   scheduler.Class
 	RateBps int64
+	// StreamID and Priority are the stream's. PeerID and LinkID name the link.
+	StreamID       string
+	Priority       int
+	PeerID, LinkID string
 	// LoggedByteCount is the total size of the packets in the stream's log.
 	LoggedByteCount int
 }
@@ -227,7 +231,11 @@ func (e *Engine) VisitBranches(visit func(BranchStatus)) {
 	for _, stream := range e.timers {
 		for _, branch := range stream.branches {
 			class, rateBps := branch.getEntitlement()
-			visit(BranchStatus{Stream: stream.number &^ contributionBit, Peer: branch.peer.lanes.first.index, Class: class, RateBps: rateBps, LoggedByteCount: stream.log.ByteCount()})
+			visit(BranchStatus{
+				Stream: stream.number &^ contributionBit, Peer: branch.peer.lanes.first.index, Class: class, RateBps: rateBps,
+				StreamID: stream.entry.ID, Priority: stream.entry.Priority, PeerID: branch.peer.id, LinkID: branch.peer.linkID,
+				LoggedByteCount: stream.log.ByteCount(),
+			})
 		}
 	}
 }

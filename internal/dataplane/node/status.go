@@ -80,6 +80,14 @@ func (s *Status) addShard(shard *Node, now monotime.Time) {
 	s.Shards = append(s.Shards, shard.counters)
 }
 
+// VisitBranches is Engine.VisitBranches for each shard in turn. It calls visit on their event loops.
+func (n *Node) VisitBranches(ctx context.Context, visit func(forwarding.BranchStatus)) error {
+	if err := n.Execute(ctx, func(monotime.Time) { n.engine.VisitBranches(visit) }); err != nil {
+		return err
+	}
+	return n.executeOnOthers(ctx, func(shard *Node, _ monotime.Time) { shard.engine.VisitBranches(visit) })
+}
+
 // FindLinkKey is Engine.FindLinkKey. Only the event loop may call it, for example in the Read of its socket.
 func (n *Node) FindLinkKey(datagram []byte) string { return n.engine.FindLinkKey(datagram) }
 
