@@ -20,8 +20,8 @@ func TestDemoKeepsEveryPromise(t *testing.T) {
 	if report.AdmittedCount != 12 || len(report.Faults) != 10 || report.FalseFailoverCount != 0 || report.LinkDropCount != 0 {
 		t.Errorf("expected 12 streams and 10 faults and overloads without a false failover or a link drop: %+v", report)
 	}
-	if verdict := report.DescribeVerdict(); verdict != "Every promise held." {
-		t.Errorf("verdict is %q, expected that every promise was exercised", verdict)
+	if verdict := report.DescribeVerdict(); !strings.HasSuffix(verdict, "Held: P1, P2, P3, P4. Not exercised: P5.") {
+		t.Errorf("verdict is %q, expected that P1 to P4 were exercised", verdict)
 	}
 	if report.OutsideSubscriptionCount == 0 || report.PolicerDropCount == 0 || report.DeliveredGbps < 0.51 || report.DeliveredGbps > 0.57 {
 		t.Errorf("expected outside receivers, policer drops and 0.54 Gbit/s: %+v", report)
@@ -105,7 +105,7 @@ func TestEmulateFailsWhenAFaultCannotBeApplied(t *testing.T) {
 	if len(report.Violations) != 2 || report.Violations[0].Kind != checker.FaultNotApplied || report.Violations[1].Kind != checker.FaultNotApplied {
 		t.Errorf("violations are %+v, expected two faults that were not applied", report.Violations)
 	}
-	if verdict := report.DescribeVerdict(); !strings.HasSuffix(verdict, "Not exercised: P1, P2, P3, P4.") {
+	if verdict := report.DescribeVerdict(); !strings.HasSuffix(verdict, "Not exercised: P1, P2, P3, P4, P5.") {
 		t.Errorf("verdict is %q, expected that no promise was exercised", verdict)
 	}
 }

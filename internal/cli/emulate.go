@@ -45,7 +45,7 @@ func newEmulateCommand() *cobra.Command {
 		Use:   "emulate --topology FILE --workload FILE",
 		Short: "Play a workload on an emulated cluster and check the promises",
 		Long: `Start every node as a process, play the workload in real time, run for 3 s more,
-drain, check the promises P1 to P4, and stop everything. The exit status is 1 if a promise was broken
+drain, check the promises P1 to P5, and stop everything. The exit status is 1 if a promise was broken
 or a fault could not be applied. The report tells which promises the workload did not exercise.
 
 To span several hosts, run the same command on each, with its own --host-index. Host 0 writes the report.`,

@@ -28,7 +28,7 @@ func listConcurrentSets(streams []api.Stream) (sets [][]api.Stream) {
 }
 
 // checkPreemptions verifies that stream was displaced only as it allowed (P1). It returns the times in which it was then off air.
-func (c *checker) checkPreemptions(stream *history.Stream, listings []listing) (offAir intervalSet) {
+func (c *checker) checkPreemptions(stream *history.Stream, listings []history.Listing) (offAir intervalSet) {
 	for _, request := range c.Requests {
 		if !slices.Contains(request.VictimKeys, stream.Key) {
 			continue
@@ -39,10 +39,10 @@ func (c *checker) checkPreemptions(stream *history.Stream, listings []listing) (
 			continue
 		}
 		interval := history.Interval{Start: request.Start, End: history.Never}
-		if index := slices.IndexFunc(listings, func(entry listing) bool {
-			return entry.at > request.End+transitTime && entry.stream.State == api.StreamActive && entry.stream.PreemptedBy == ""
+		if index := slices.IndexFunc(listings, func(entry history.Listing) bool {
+			return entry.At > request.End+transitTime && entry.Stream.State == api.StreamActive && entry.Stream.PreemptedBy == ""
 		}); index >= 0 {
-			interval.End = listings[index].at
+			interval.End = listings[index].At
 		}
 		offAir = append(offAir, interval.Extend(transitTime, transitTime))
 	}

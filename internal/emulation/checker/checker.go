@@ -1,5 +1,5 @@
-// Package checker verifies the promises P1 to P4 on the history of a run. It uses
-// only what clients sent and received, and shares no code with the ledger or the planner.
+// Package checker verifies the promises P1 to P5 on the history of a run. It uses
+// what clients sent and received, and for P5 the links' loads. It shares no code with the ledger or the planner.
 package checker
 
 import (
@@ -28,6 +28,7 @@ const (
 	NeverStarted     Kind = "never-started"     // a receiver got no message
 	NeverResumed     Kind = "never-resumed"     // delivery stopped and did not resume
 	LongGap          Kind = "long-gap"          // delivery stopped for more than history.MaxGap
+	NotRestored      Kind = "not-restored"      // delivery stopped for more than 1 s, although a path had idle capacity
 	Lost             Kind = "lost"              // messages never arrived
 	Duplicated       Kind = "duplicated"        // messages arrived more than once
 	Reordered        Kind = "reordered"         // messages arrived after later ones
@@ -40,7 +41,7 @@ const (
 
 // Violation is one broken promise, or another reason that a run fails.
 type Violation struct {
-	// Promise is "P1" to "P4". It is empty for UnexpectedExit and FaultNotApplied.
+	// Promise is "P1" to "P5". It is empty for UnexpectedExit and FaultNotApplied.
 	Promise  string `json:"promise,omitempty"`
 	Kind     Kind   `json:"kind"`
 	Stream   string `json:"stream,omitempty"`
@@ -54,7 +55,7 @@ type Violation struct {
 
 // Result is the verdict on a run. Each count is in messages, over all receivers.
 type Result struct {
-	// Promises has one element for each of P1 to P4.
+	// Promises has one element for each of P1 to P5.
 	Promises []PromiseVerdict
 	// Violations is in order of time, and is never nil.
 	Violations []Violation
@@ -69,6 +70,8 @@ type Result struct {
 	// had a path to the source. MaxConnectedGap is the longest time without a message in that condition.
 	ConnectedLostCount uint64
 	MaxConnectedGap    time.Duration
+	// ShortOfCapacityCount counts the receivers with a gap that P5 excuses only because no path had idle capacity.
+	ShortOfCapacityCount int
 	// FinalSilences holds the times in that condition after the last message of each receiver that lacks later ones.
 	FinalSilences []history.LocalMaxGap
 }
@@ -80,15 +83,21 @@ type checker struct {
 	// allOverloads holds the overloads of every stream.
 	allOverloads []history.Interval
 	isExercised  map[string]bool
+	// healthyPaths tells when links delivered their whole capacity.
+	healthyPaths connectivity
+	// isShortOfCapacity holds the subscription keys that Result.ShortOfCapacityCount counts.
+	isShortOfCapacity map[uint32]bool
 }
 
 // CheckPromises returns the violations in a history.
 func CheckPromises(h *history.History) Result {
 	c := &checker{History: h, timeline: h.BuildTimeline(), result: Result{Violations: []Violation{}, ExemptLostCounts: map[string]uint64{}}, isExercised: map[string]bool{}}
+	c.isShortOfCapacity = map[uint32]bool{}
 	c.checkReservations()
 	c.checkRequests()
 	c.trackReservationExercise()
 	c.checkDeliveries()
+	c.result.ShortOfCapacityCount = len(c.isShortOfCapacity)
 	for _, exit := range h.Exits {
 		c.addViolation(Violation{Kind: UnexpectedExit}, exit.At, "%s ended without a fault: %s", exit.Node, exit.Status)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
+	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -22,18 +23,18 @@ type outage struct {
 	isReachable map[topology.NodeIndex][]bool
 }
 
-// newConnectivity takes a degraded node or link as usable, and a link with a one-way cut as unusable.
-func newConnectivity(h *history.History, failures []history.Failure) connectivity {
+// newConnectivity takes the targets of the faults that isOutage accepts as unusable, in both directions.
+func newConnectivity(h *history.History, failures []history.Failure, isOutage func(workload.Fault) bool) connectivity {
 	graph, err := topology.NewGraph(h.Topology)
 	if err != nil {
 		return connectivity{} // No run has an invalid topology.
 	}
 	failures = slices.DeleteFunc(slices.Clone(failures), func(failure history.Failure) bool {
-		return failure.Cause.IsDegradation()
+		return !isOutage(failure.Cause.Fault)
 	})
 	var times []time.Duration
 	for _, failure := range failures {
-		times = append(times, failure.Start, failure.RecoveredAt)
+		times = append(times, failure.Start, failure.GetOutageEnd())
 	}
 	slices.Sort(times)
 	times = slices.Compact(times)
@@ -48,7 +49,7 @@ func newConnectivity(h *history.History, failures []history.Failure) connectivit
 func newOutage(graph *topology.Graph, interval history.Interval, failures []history.Failure) outage {
 	isUnusable := map[topology.LinkIndex]bool{}
 	for _, failure := range failures {
-		if !failure.Extent().Covers(interval) {
+		if interval.Start < failure.Start || interval.End > failure.GetOutageEnd() {
 			continue
 		}
 		for _, arc := range failure.Arcs {
@@ -59,7 +60,15 @@ func newOutage(graph *topology.Graph, interval history.Interval, failures []hist
 	return outage{Interval: interval, isUnusable: isUnusable, isReachable: map[topology.NodeIndex][]bool{}}
 }
 
-// listDisconnections returns the times in which the lack of a path between two gateways affects messages.
+func (c connectivity) findOutage(at time.Duration) (found outage, isFound bool) {
+	index := slices.IndexFunc(c.outages, func(current outage) bool { return current.Contains(at) })
+	if index < 0 {
+		return outage{}, false
+	}
+	return c.outages[index], true
+}
+
+// listDisconnections returns the times without a path between two gateways.
 func (c connectivity) listDisconnections(sourceID, receiverID string) (disconnections intervalSet) {
 	for _, current := range c.outages {
 		source, _ := c.graph.FindNode(sourceID)
@@ -69,7 +78,7 @@ func (c connectivity) listDisconnections(sourceID, receiverID string) (disconnec
 			current.isReachable[source] = c.graph.MarkReachable(source, isUsable)
 		}
 		if !current.isReachable[source][receiver] {
-			disconnections = append(disconnections, current.Extend(transitTime, transitTime))
+			disconnections = append(disconnections, current.Interval)
 		}
 	}
 	return disconnections
@@ -81,7 +90,7 @@ func (r *receiverChecker) measureConnectedGaps(gaps []history.LocalMaxGap) {
 		if gap.Duration() <= r.result.MaxConnectedGap {
 			continue
 		}
-		for _, part := range history.SubtractIntervals(gap.Interval, r.disconnections) {
+		for _, part := range history.SubtractIntervals(gap.Interval, slices.Concat(r.suspensions, r.disconnections)) {
 			r.result.MaxConnectedGap = max(r.result.MaxConnectedGap, part.Duration())
 		}
 	}
@@ -89,7 +98,7 @@ func (r *receiverChecker) measureConnectedGaps(gaps []history.LocalMaxGap) {
 
 // recordFinalSilence takes the time from a receiver's last message to the end of its subscription, if it lacks later messages.
 func (r *receiverChecker) recordFinalSilence(silence history.Interval) {
-	for _, part := range history.SubtractIntervals(silence, r.disconnections) {
+	for _, part := range history.SubtractIntervals(silence, slices.Concat(r.suspensions, r.disconnections)) {
 		r.result.MaxConnectedGap = max(r.result.MaxConnectedGap, part.Duration())
 		gap := history.LocalMaxGap{Subscription: r.subscription.Key, Interval: part, ReplayedAt: part.End}
 		r.result.FinalSilences = append(r.result.FinalSilences, gap)

@@ -1,11 +1,13 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
+	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 )
 
 // receiverChecker verifies what one receiver got (P2, P3, P4).
@@ -19,8 +21,12 @@ type receiverChecker struct {
 	exemptions, overloads intervalSet
 	// exemptionsByReason holds the parts of exemptions.
 	exemptionsByReason []exemption
-	// disconnections holds the times in which the receiver had no path to the source, or the stream no reservation.
+	// suspensions holds the parts of exemptions in which P5 does not apply either.
+	suspensions intervalSet
+	// disconnections holds the times in which the receiver had no path to the source.
 	disconnections intervalSet
+	// listings holds the stream's entries in the snapshots and its answers, in order of time.
+	listings []history.Listing
 	// A CPU loss may interrupt delivery in cpuInterruptions, and add latency in cpuBacklogs.
 	cpuInterruptions, cpuBacklogs intervalSet
 	// bursts holds the times in which the sender's bursts may add to the latency.
@@ -32,7 +38,9 @@ type receiverChecker struct {
 func (c *checker) checkDeliveries() {
 	transmissions, receptions, listings := c.MergeTransmissions(), c.GroupReceptions(), c.groupListings()
 	gaps := c.GroupGaps()
-	paths := newConnectivity(c.History, c.timeline.Failures)
+	paths := newConnectivity(c.History, c.timeline.Failures, workload.Fault.BlocksPackets)
+	c.healthyPaths = newConnectivity(c.History, c.timeline.Failures, workload.Fault.ReducesThroughput)
+	c.mergeRelayIsolations()
 	for _, stream := range c.Streams {
 		c.allOverloads = append(c.allOverloads, stream.Overloads...)
 	}
@@ -44,6 +52,8 @@ func (c *checker) checkDeliveries() {
 			switchovers: listSwitchovers(failures), primaryFailureTimes: listPrimaryFailureTimes(failures, listings[stream.ID]),
 			cpuInterruptions: c.listCPULossEffects(history.CPURecoveryTime), cpuBacklogs: c.listCPULossEffects(cpuLossDrainTime),
 		}
+		r.listings = slices.Concat(stream.Answers, listings[stream.ID])
+		slices.SortStableFunc(r.listings, func(a, b history.Listing) int { return cmp.Compare(a.At, b.At) })
 		exemptions := c.listExemptions(stream, failures, listings[stream.ID])
 		if count := r.sent.CompliantDropCount; count > 0 {
 			c.addViolation(Violation{Promise: "P2", Kind: Policed, Stream: stream.ID}, c.Run.End, "the policer dropped %d messages that were within the rate", count)
@@ -52,10 +62,11 @@ func (c *checker) checkDeliveries() {
 			r.subscription, r.receptions = subscription, receptions[subscription.Key]
 			r.exemptions, r.exemptionsByReason = nil, append([]exemption{{"the receiver's gateway had failed", c.listGatewayOutages(subscription.Site), false}}, exemptions...)
 			r.disconnections = paths.listDisconnections(stream.Spec.Source, subscription.Site)
+			r.suspensions = nil
 			for _, exempt := range r.exemptionsByReason {
 				r.exemptions = append(r.exemptions, exempt.times...)
 				if !exempt.mayHavePath {
-					r.disconnections = append(r.disconnections, exempt.times...)
+					r.suspensions = append(r.suspensions, exempt.times...)
 				}
 			}
 			r.lossySwitchovers = listLossySwitchovers(failures, r.receptions)
@@ -114,6 +125,9 @@ func (r *receiverChecker) checkEnd(silence history.Interval) {
 		silence.Start = min(silence.Start, silence.End)
 		r.checkLoss(count, silence)
 		r.recordFinalSilence(silence)
+		if r.exemptions.covers(silence) {
+			r.checkRestorationGap(silence)
+		}
 	}
 }
 
@@ -176,22 +190,30 @@ func (r *receiverChecker) getGapLimit() time.Duration {
 }
 
 func (r *receiverChecker) checkGap(gap history.Interval, allowance time.Duration) {
-	if gap.Duration() > r.getGapLimit()+allowance && !slices.Concat(r.exemptions, r.cpuInterruptions).covers(gap) && gap.Start < r.subscription.Active.End {
+	switch {
+	case gap.Duration() <= r.getGapLimit()+allowance || gap.Start >= r.subscription.Active.End:
+	case slices.Concat(r.exemptions, r.cpuInterruptions).covers(gap):
+		r.checkRestorationGap(gap)
+	default:
 		r.reportViolation(LongGap, gap, "no message arrived for %d ms", gap.Duration().Milliseconds())
 	}
 }
 
 func (r *receiverChecker) checkLoss(count uint64, sent history.Interval) {
-	if r.stream.Spec.Mode != api.ModeBestEffort && !r.disconnections.covers(sent) {
+	isReliable := r.stream.Spec.Mode != api.ModeBestEffort
+	if isReliable && !slices.Concat(r.suspensions, r.disconnections.addTransit()).covers(sent) {
 		r.result.ConnectedLostCount += count
 	}
 	switch {
 	case count == 0:
+	case r.exemptions.covers(sent) && isReliable && !r.isLossExcused(sent):
+		r.result.ReliableLostCount += count
+		r.addViolation(r.newViolation("P5", Lost), sent.Start, "%d reliable messages never arrived, although a path had idle capacity", count)
 	case r.exemptions.covers(sent):
 		index := slices.IndexFunc(r.exemptionsByReason, func(exempt exemption) bool { return slices.ContainsFunc(exempt.times, sent.Overlaps) })
 		r.result.ExemptLostCount += count
 		r.result.ExemptLostCounts[r.exemptionsByReason[index].reason] += count
-	case r.stream.Spec.Mode != api.ModeBestEffort:
+	case isReliable:
 		r.result.ReliableLostCount += count
 		r.addViolation(r.newViolation("P3", Lost), sent.Start, "%d reliable messages never arrived", count)
 	default:

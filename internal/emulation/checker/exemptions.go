@@ -30,7 +30,7 @@ type exemption struct {
 }
 
 // listExemptions returns the exemptions of all receivers of stream.
-func (c *checker) listExemptions(stream *history.Stream, failures []history.Failure, listings []listing) []exemption {
+func (c *checker) listExemptions(stream *history.Stream, failures []history.Failure, listings []history.Listing) []exemption {
 	exposed, overlapping := c.listUncoveredTimes(stream, failures, listings)
 	exemptions := []exemption{
 		{"the source's gateway had failed", c.listGatewayOutages(stream.Spec.Source), false},
@@ -69,22 +69,24 @@ func (s intervalSet) covers(interval history.Interval) bool {
 	return false
 }
 
+// addTransit returns the times at which the set affects messages.
+func (s intervalSet) addTransit() (extended intervalSet) {
+	for _, member := range s {
+		extended = append(extended, member.Extend(transitTime, transitTime))
+	}
+	return extended
+}
+
 func (s intervalSet) contains(at time.Duration) bool {
 	return s.covers(history.Interval{Start: at, End: at})
 }
 
-// listing is one stream's entry in one snapshot.
-type listing struct {
-	at     time.Duration
-	stream *api.Stream
-}
-
 // groupListings returns the entries of each stream id in order of time.
-func (c *checker) groupListings() map[string][]listing {
-	listings := map[string][]listing{}
+func (c *checker) groupListings() map[string][]history.Listing {
+	listings := map[string][]history.Listing{}
 	for _, snapshot := range slices.SortedFunc(slices.Values(c.Snapshots), func(a, b history.Snapshot) int { return cmp.Compare(a.End, b.End) }) {
 		for index, stream := range snapshot.Streams {
-			listings[stream.ID] = append(listings[stream.ID], listing{snapshot.End, &snapshot.Streams[index]})
+			listings[stream.ID] = append(listings[stream.ID], history.Listing{At: snapshot.End, Stream: &snapshot.Streams[index]})
 		}
 	}
 	return listings
@@ -102,10 +104,10 @@ func (c *checker) listGatewayOutages(site string) intervalSet {
 }
 
 // listPlanFailures returns the failures of relays, paired gateways, links and risk groups that any plan of stream uses.
-func (c *checker) listPlanFailures(stream *history.Stream, listings []listing) []history.Failure {
-	plans := slices.Clone(stream.Plans)
-	for _, entry := range listings {
-		plans = append(plans, entry.stream.Plan)
+func (c *checker) listPlanFailures(stream *history.Stream, listings []history.Listing) []history.Failure {
+	var plans []api.Plan
+	for _, entry := range slices.Concat(stream.Answers, listings) {
+		plans = append(plans, entry.Stream.Plan)
 	}
 	return slices.DeleteFunc(slices.Clone(c.timeline.Failures), func(failure history.Failure) bool {
 		return (failure.Component == history.ComponentGateway && !c.hasPartner(failure.ID)) ||
@@ -123,7 +125,7 @@ func (c *checker) hasPartner(gatewayID string) bool {
 
 // listUncoveredTimes returns the times in which a stream's failures exceed what
 // P3 covers: one that it was admitted as exposed to, or two at once without re-protection.
-func (c *checker) listUncoveredTimes(stream *history.Stream, failures []history.Failure, listings []listing) (exposed, overlapping intervalSet) {
+func (c *checker) listUncoveredTimes(stream *history.Stream, failures []history.Failure, listings []history.Listing) (exposed, overlapping intervalSet) {
 	for index, failure := range failures {
 		isCovered := wasListedAsCovered(listings, failure)
 		if (stream.Spec.AllowExposed || stream.Spec.Protection == api.ProtectionNone) && !isCovered {
@@ -142,16 +144,16 @@ func (c *checker) listUncoveredTimes(stream *history.Stream, failures []history.
 }
 
 // wasListedAsCovered reports whether the last listing before failure shows the stream without it in exposed_failures.
-func wasListedAsCovered(listings []listing, failure history.Failure) bool {
+func wasListedAsCovered(listings []history.Listing, failure history.Failure) bool {
 	listed := findListing(listings, failure.Start)
 	return listed != nil && !slices.Contains(listed.ExposedFailures, failure.ID)
 }
 
 // findListing returns the stream as it was last listed before at, or nil.
-func findListing(listings []listing, at time.Duration) *api.Stream {
+func findListing(listings []history.Listing, at time.Duration) *api.Stream {
 	for _, entry := range slices.Backward(listings) {
-		if entry.at <= at {
-			return entry.stream
+		if entry.At <= at {
+			return entry.Stream
 		}
 	}
 	return nil

@@ -34,6 +34,10 @@ func (c *checker) listPromiseVerdicts() []PromiseVerdict {
 		{Promise: "P2", Statement: "each stream gets its rate, however hard others overload", ExercisedBy: "a stream overloads while another is delivered"},
 		{Promise: "P3", Statement: "one failure costs at most 300 ms, and no reliable message", ExercisedBy: "a relay or link fails on the primary tree of a stream that is delivered and covered"},
 		{Promise: "P4", Statement: "streams keep flowing without a manager quorum", ExercisedBy: "the managers have no quorum while a stream is delivered"},
+		{
+			Promise: "P5", Statement: "after any failures, a path with idle capacity is used within 1 s",
+			ExercisedBy: "failures on a stream's plan exceed P3, and leave a receiver a path",
+		},
 	}
 	for index, verdict := range verdicts {
 		switch {
@@ -88,10 +92,11 @@ func (r *receiverChecker) trackDeliveryExercise() {
 	for _, loss := range r.timeline.QuorumLosses {
 		track("P4", loss)
 	}
+	r.trackRestorationExercise()
 }
 
 // listPrimaryFailureTimes returns when failures hit the primary tree that was last listed before them.
-func listPrimaryFailureTimes(failures []history.Failure, listings []listing) []time.Duration {
+func listPrimaryFailureTimes(failures []history.Failure, listings []history.Listing) []time.Duration {
 	var times []time.Duration
 	for _, failure := range failures {
 		if listed := findListing(listings, failure.Start); listed != nil && failure.IsOnTree(listed.Plan.Primary, listed.Plan.PrimaryLinks) {

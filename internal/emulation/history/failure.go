@@ -45,6 +45,14 @@ type Failure struct {
 // Extent returns the interval from the fault until RecoveredAt.
 func (f Failure) Extent() Interval { return Interval{Start: f.Start, End: f.RecoveredAt} }
 
+// GetOutageEnd returns when the target could carry streams again: once its links were up, and after a restart once it had caught up (I11).
+func (f Failure) GetOutageEnd() time.Duration {
+	if f.Cause.Op == workload.OpKill || f.Cause.Op == workload.OpRestart {
+		return f.RecoveredAt
+	}
+	return f.RecoveredAt - reversionTime
+}
+
 // AffectsLink reports whether the failure includes the link that node names by linkKey, or one of its ends.
 func (f Failure) AffectsLink(node, linkKey string) bool {
 	return slices.ContainsFunc(f.Arcs, func(arc workload.Arc) bool { return arc.From == node && arc.Key() == linkKey })

@@ -100,13 +100,19 @@ type Stream struct {
 	// Spec is the request that created the stream, with the lowest priority that it has had, and Preemptible or without protection if it ever was.
 	// Its Source is the id of the gateway.
 	Spec api.StreamSpec
-	// Plans holds the plan of each acknowledged create and update.
-	Plans []api.Plan
+	// Answers holds the response to each acknowledged create and update.
+	Answers []Listing
 	// Overloads holds the times in which the sender exceeded the stream's rate.
 	Overloads []Interval
 	// Bursts holds the times in which the sender emptied its token bucket, once or repeatedly.
 	Bursts        []Interval
 	Subscriptions []*Subscription
+}
+
+// Listing is a stream as the API showed it at one time.
+type Listing struct {
+	At     time.Duration
+	Stream *api.Stream
 }
 
 // GetBurst returns the depth of the stream's token bucket.

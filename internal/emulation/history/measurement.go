@@ -1,6 +1,10 @@
 package history
 
-import "time"
+import (
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/emulation/arcload"
+)
 
 // Sample is one reading of the counters of every host and of every running relay and gateway.
 type Sample struct {
@@ -42,6 +46,10 @@ type NodeSample struct {
 	DuplicateBytes uint64
 	// PlannedFeedCount and FlowingFeedCount describe the standby feeds to the node at the time At.
 	PlannedFeedCount, FlowingFeedCount int
+	// Loads holds what the streams take on each link at the time At, by its key.
+	Loads map[string]*arcload.Load
+	// StreamNumbers holds the number of each stream with a claim in Loads, by its id.
+	StreamNumbers map[string]uint32
 	// LinkDropCount counts the overflows of the emulated queues that lead to the node.
 	LinkDropCount       uint64
 	SocketOverflowCount uint64

@@ -2,6 +2,7 @@ package instrument
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/emulation/arcload"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 	"github.com/palomar-broadcast/treecast/internal/emulation/procedure"
 )
@@ -35,7 +38,22 @@ func (s *service) Measure(_ procedure.None, measurement *Measurement) error {
 		measurement.Sample.SentFeedBytes += linkStatus.SentFeedBytes
 		measurement.Sample.ResentBytes += linkStatus.ResentBytes
 	}
-	return s.measureProcess(&measurement.Sample)
+	return errors.Join(s.measureLoads(&measurement.Sample), s.measureProcess(&measurement.Sample))
+}
+
+func (s *service) measureLoads(sample *history.NodeSample) error {
+	sample.Loads = map[string]*arcload.Load{}
+	sample.StreamNumbers = map[string]uint32{}
+	return s.node.VisitBranches(context.Background(), func(branch forwarding.BranchStatus) {
+		key := nodeapi.FormatLinkKey(branch.PeerID, branch.LinkID)
+		if sample.Loads[key] == nil {
+			sample.Loads[key] = &arcload.Load{}
+		}
+		isClaim := sample.Loads[key].AddBranch(branch)
+		if isClaim {
+			sample.StreamNumbers[branch.StreamID] = branch.Stream
+		}
+	})
 }
 
 func (s *service) measureProcess(sample *history.NodeSample) error {

@@ -125,7 +125,7 @@ func (s *streamPlayer) createStream(ctx context.Context, event workload.Event) {
 		s.traffic = candidate
 		s.updateHistory(func(h *history.History) { h.Streams = append(h.Streams, candidate.record) })
 		s.acceptBooking(event, stream)
-		s.acceptChange(stream.Plan, event.Spec.RateMbps, receivers)
+		s.acceptChange(stream, event.Spec.RateMbps, receivers)
 	}
 }
 
@@ -149,12 +149,12 @@ func (s *streamPlayer) updateStream(ctx context.Context, event workload.Event) {
 	}
 	current.removeReceivers(patch.RemoveReceivers, requestedAt)
 	s.acceptBooking(event, stream)
-	s.acceptChange(stream.Plan, rateMbps, added)
+	s.acceptChange(stream, rateMbps, added)
 }
 
-func (s *streamPlayer) acceptChange(plan api.Plan, rateMbps float64, added []receiver) {
+func (s *streamPlayer) acceptChange(stream api.Stream, rateMbps float64, added []receiver) {
 	s.traffic.admittedMbps = rateMbps
-	s.traffic.record.Plans = append(s.traffic.record.Plans, plan)
+	s.traffic.record.Answers = append(s.traffic.record.Answers, history.Listing{At: s.cluster.Clock.Now(), Stream: &stream})
 	s.traffic.addReceivers(added)
 	s.awaitActivation()
 }

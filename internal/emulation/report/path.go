@@ -37,8 +37,8 @@ func (b builder) findPlans(at time.Duration) map[uint32]api.Plan {
 	for _, stream := range b.Streams {
 		if plan, isListed := listed[stream.ID]; isListed {
 			plans[stream.Key] = plan
-		} else if len(stream.Plans) > 0 {
-			plans[stream.Key] = stream.Plans[0]
+		} else if len(stream.Answers) > 0 {
+			plans[stream.Key] = stream.Answers[0].Stream.Plan
 		}
 	}
 	b.plansByListingTime[latest.End] = plans

@@ -29,15 +29,16 @@ type Report struct {
 	AdmissionP99Ms  float64 `json:"admission_p99_ms"`
 
 	Delivery
-	ReliableLostCount   uint64            `json:"reliable_lost_count"`
-	BestEffortLostCount uint64            `json:"best_effort_lost_count"`
-	ConnectedLostCount  uint64            `json:"connected_lost_count"`
-	ExemptLostCount     uint64            `json:"exempt_lost_count"`
-	ExemptLostCounts    map[string]uint64 `json:"exempt_lost_counts"`
-	DuplicateCount      uint64            `json:"duplicate_count"`
-	ReorderedCount      uint64            `json:"reordered_count"`
-	FalseFailoverCount  int               `json:"false_failover_count"`
-	FalseSuspicionCount int               `json:"false_suspicion_count"`
+	ReliableLostCount    uint64            `json:"reliable_lost_count"`
+	BestEffortLostCount  uint64            `json:"best_effort_lost_count"`
+	ConnectedLostCount   uint64            `json:"connected_lost_count"`
+	ShortOfCapacityCount int               `json:"short_of_capacity_count"`
+	ExemptLostCount      uint64            `json:"exempt_lost_count"`
+	ExemptLostCounts     map[string]uint64 `json:"exempt_lost_counts"`
+	DuplicateCount       uint64            `json:"duplicate_count"`
+	ReorderedCount       uint64            `json:"reordered_count"`
+	FalseFailoverCount   int               `json:"false_failover_count"`
+	FalseSuspicionCount  int               `json:"false_suspicion_count"`
 	Load
 	RedundancyShares
 	NodeTime NodeTime `json:"node_time"`
@@ -81,6 +82,7 @@ func BuildReport(h *history.History) *Report {
 		ExemptLostCounts: verdict.ExemptLostCounts, DuplicateCount: verdict.DuplicateCount, ReorderedCount: verdict.ReorderedCount,
 		RedundancyShares: summarizeRedundancy(periods), Warnings: append([]string{}, h.Warnings...), Promises: verdict.Promises, Violations: verdict.Violations,
 	}
+	r.ShortOfCapacityCount = verdict.ShortOfCapacityCount
 	r.MaxConnectedGapMs = convertToMs(verdict.MaxConnectedGap)
 	for _, fault := range r.Faults {
 		r.MaxRecoveryMs = max(r.MaxRecoveryMs, fault.RecoveryMs)

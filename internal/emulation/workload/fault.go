@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 // Symbolic targets of a fault. FindScope resolves the others, except for the ids of managers.
@@ -155,6 +156,16 @@ func (f Fault) Describe(op Op) string {
 
 // IsDegradation reports whether the fault leaves its target working, but badly.
 func (f Fault) IsDegradation() bool { return f.StopMs > 0 || f.Impairment != Impairment{} }
+
+// BlocksPackets reports whether no full-size stream packet passes the fault's target.
+func (f Fault) BlocksPackets() bool {
+	return !f.IsDegradation() || f.LossPercent == 100 || (f.MTU > 0 && f.MTU < topology.DefaultMTU)
+}
+
+// ReducesThroughput reports whether the fault's target delivers less than its capacity.
+func (f Fault) ReducesThroughput() bool {
+	return f.BlocksPackets() || f.StopMs > 0 || f.LossPercent > 0 || f.CapacityPercent > 0
+}
 
 // numericOption is an option that only some operations take.
 type numericOption struct {
