@@ -112,6 +112,7 @@ linters:
             - "${base-path}/internal/dataplane/scheduler/**"
             - "${base-path}/internal/dataplane/streamlog/**"
             - "${base-path}/internal/dataplane/wire/**"
+            - "${base-path}/internal/dataplane/gcm/**"
             - "!$test"
           deny:
             - {pkg: net$, desc: this package runs in the simulation}

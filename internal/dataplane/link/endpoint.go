@@ -1,7 +1,6 @@
 package link
 
 import (
-	"crypto/cipher"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 	"io"
 	"net/netip"
 
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gcm"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -69,7 +69,7 @@ type Endpoint struct {
 	sessionsByName  map[Name]*Session
 	sessionsByIndex map[uint16]*Session
 
-	cookieCipher cipher.AEAD
+	cookieCipher gcm.Cipher
 	cookieSerial uint64
 	limiter      requestLimiter
 	replies      []reply
@@ -84,8 +84,8 @@ type reply struct {
 // NewEndpoint returns an endpoint without sessions.
 func NewEndpoint(config EndpointConfig) *Endpoint {
 	e := &Endpoint{config: config, sessionsByName: map[Name]*Session{}, sessionsByIndex: map[uint16]*Session{}}
-	e.incarnation, e.limiter.secret = e.generateNumber(), e.generateBytes(aesKeySize)
-	e.cookieCipher = newAEAD(secretKey(e.generateBytes(aesKeySize)))
+	e.incarnation, e.limiter.secret = e.generateNumber(), e.generateBytes(gcm.KeySize)
+	e.cookieCipher = gcm.New(secretKey(e.generateBytes(gcm.KeySize)))
 	return e
 }
 

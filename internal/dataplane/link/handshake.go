@@ -7,6 +7,7 @@ import (
 
 	"github.com/flynn/noise"
 
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gcm"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -158,7 +159,7 @@ func (s *Session) receiveResponse(now monotime.Time, from Path, header wire.Head
 		return ErrUnauthenticated
 	}
 	key := &keyPair{
-		id: s.initiator.header.KeyID, send: newAEAD(extractKey(send)), receive: newAEAD(extractKey(receive)),
+		id: s.initiator.header.KeyID, send: gcm.New(extractKey(send)), receive: gcm.New(extractKey(receive)),
 		createdAt: now, peer: peer.Parameters, path: Path{Local: from.Local, Remote: s.address.Remote},
 		ownOfferSerial: s.initiator.offerSerial, peerOffer: peer.LaneOffer,
 	}

@@ -1,19 +1,16 @@
 package link
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"time"
 
 	"github.com/flynn/noise"
 
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gcm"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
 const (
-	// aesKeySize selects AES-128, which has 10 rounds where AES-256 has 14.
-	aesKeySize = 16
 	// The end with the lower id replaces a key after rekeyInterval. If it has not, the other does after fallbackRekeyInterval.
 	rekeyInterval         = 2 * time.Minute
 	fallbackRekeyInterval = rekeyInterval + 15*time.Second
@@ -23,7 +20,7 @@ const (
 	previousKeyCount = 3
 )
 
-type secretKey [aesKeySize]byte
+type secretKey [gcm.KeySize]byte
 
 // extractKey takes the key out of a Noise cipher state, whose own methods allocate
 // for each message and cannot use the header as the nonce.
@@ -32,17 +29,10 @@ func extractKey(state *noise.CipherState) secretKey {
 	return secretKey(key[:])
 }
 
-func newAEAD(key secretKey) cipher.AEAD {
-	// Both calls fail only for other sizes of the key and the tag.
-	block, _ := aes.NewCipher(key[:])
-	aead, _ := cipher.NewGCMWithTagSize(block, wire.TagSize)
-	return aead
-}
-
 // keyPair is the result of one handshake.
 type keyPair struct {
 	id            uint8
-	send, receive cipher.AEAD
+	send, receive gcm.Cipher
 	createdAt     monotime.Time
 	peer          wire.Parameters
 	// path is the path that the handshake has proven to work. The key's datagrams are sent on it.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/flynn/noise"
 
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gcm"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -83,7 +84,8 @@ func (e *Endpoint) queueResponse(now monotime.Time, received request, keys *hand
 	}
 	cookie := e.sealCookie(cookieSecrets{IssuedAt: now, SendKey: extractKey(send), ReceiveKey: extractKey(receive), OwnOfferSerial: payload.LaneOffer.Serial}, peer)
 	datagram := wire.AppendResponse(received.buildReplyHeader(wire.HandshakeResponse), message)
-	datagram = newAEAD(extractKey(send)).Seal(datagram, datagram[:wire.HeaderSize], cookie, nil)
+	sendCipher := gcm.New(extractKey(send))
+	datagram = sendCipher.Seal(datagram, datagram[:wire.HeaderSize], cookie, nil)
 	if len(datagram) > wire.MaxDatagramSize {
 		return wire.ErrMalformed // The request has ids that no topology allows.
 	}
@@ -107,7 +109,7 @@ func (e *Endpoint) receiveConfirm(now monotime.Time, from Path, header wire.Head
 		return ErrUnauthenticated
 	}
 	key := &keyPair{
-		id: header.KeyID, send: newAEAD(opened.SendKey), receive: newAEAD(opened.ReceiveKey),
+		id: header.KeyID, send: gcm.New(opened.SendKey), receive: gcm.New(opened.ReceiveKey),
 		createdAt: opened.IssuedAt, peer: opened.peer.Parameters, path: from, ownOfferSerial: opened.OwnOfferSerial, peerOffer: opened.peer.LaneOffer,
 	}
 	name := e.buildRequestedName(&opened.peer)

@@ -5,26 +5,20 @@
 package streamkey
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
-
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gcm"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/prefetch"
 )
 
-const (
-	// KeyCount is the number of keys in a Ring. With a new one every 10 s, they cover the longest retention of a log, 40 s.
-	KeyCount = 8
-	// cipherSize is the size of the round keys and hash tables of crypto/cipher's GCM.
-	cipherSize = 760
-)
+// KeyCount is the number of keys in a Ring. With a new one every 10 s, they cover the longest retention of a log, 40 s.
+const KeyCount = 8
 
 // Ring holds the latest keys of a stream, which have consecutive numbers. The zero value is empty.
 type Ring [KeyCount]slot
 
 type slot struct {
 	// cipher is built on first use, because a relay rarely needs it.
-	cipher cipher.AEAD
+	cipher gcm.Cipher
 	isSet  bool
 	key    wire.Key
 }
@@ -63,18 +57,12 @@ func (r *Ring) Open(buffer []byte, workspace *Workspace, id wire.PacketID, seale
 func (r *Ring) PrefetchKey(keyNumber uint8) { prefetch.Value(&r[keyNumber%KeyCount]) }
 
 // PrefetchCipher prepares for a Seal or an Open, if the key has had one.
-func (r *Ring) PrefetchCipher(keyNumber uint8) {
-	if used := r[keyNumber%KeyCount].cipher; used != nil {
-		prefetch.Referent(used, cipherSize)
-	}
-}
+func (r *Ring) PrefetchCipher(keyNumber uint8) { r[keyNumber%KeyCount].cipher.Prefetch() }
 
-func (r *Ring) getCipher(keyNumber uint8) cipher.AEAD {
+func (r *Ring) getCipher(keyNumber uint8) *gcm.Cipher {
 	entry := &r[keyNumber%KeyCount]
-	if entry.cipher == nil {
-		// Both calls fail only for an invalid size.
-		block, _ := aes.NewCipher(entry.key.Secret[:])
-		entry.cipher, _ = cipher.NewGCMWithTagSize(block, wire.TagSize)
+	if !entry.cipher.HasKey() {
+		entry.cipher = gcm.New(entry.key.Secret)
 	}
-	return entry.cipher
+	return &entry.cipher
 }

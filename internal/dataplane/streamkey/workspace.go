@@ -3,6 +3,7 @@ package streamkey
 import (
 	"crypto/cipher"
 
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gcm"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 )
 
@@ -18,7 +19,7 @@ type Workspace struct {
 	nonce [wire.NonceSize]byte
 }
 
-func (w *Workspace) seal(aead cipher.AEAD, buffer []byte, id wire.PacketID, payload []byte) []byte {
+func (w *Workspace) seal(aead *gcm.Cipher, buffer []byte, id wire.PacketID, payload []byte) []byte {
 	nonce := id.AppendNonce(w.nonce[:0])
 	if w.Mode != nil {
 		return w.Mode.Seal(aead, buffer, nonce, payload)
@@ -26,7 +27,7 @@ func (w *Workspace) seal(aead cipher.AEAD, buffer []byte, id wire.PacketID, payl
 	return aead.Seal(buffer, nonce, payload, nil)
 }
 
-func (w *Workspace) open(aead cipher.AEAD, buffer []byte, id wire.PacketID, sealed []byte) ([]byte, error) {
+func (w *Workspace) open(aead *gcm.Cipher, buffer []byte, id wire.PacketID, sealed []byte) ([]byte, error) {
 	nonce := id.AppendNonce(w.nonce[:0])
 	if w.Mode != nil {
 		return w.Mode.Open(aead, buffer, nonce, sealed)
