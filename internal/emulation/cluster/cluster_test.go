@@ -91,3 +91,19 @@ func TestFindLeaderIgnoresADeposedLeader(t *testing.T) {
 		}
 	}
 }
+
+func TestAssignHostsGivesTheLauncherAndEachManagerOfALargeNetworkAHost(t *testing.T) {
+	network := normalizeTopology(parseTopology(t, workload.PalomarTopology))
+	for _, test := range []struct {
+		hostCount, coreCount int
+		isDedicated          bool
+	}{{12, 2, true}, {12, 8, false}, {8, 2, false}} {
+		nodeCounts := make([]int, test.hostCount)
+		for _, index := range assignHosts(network, slices.Repeat([]int{test.coreCount}, test.hostCount)) {
+			nodeCounts[index]++
+		}
+		if slices.Equal(nodeCounts[:4], []int{0, 1, 1, 1}) != test.isDedicated || slices.Min(nodeCounts[1:]) == 0 {
+			t.Errorf("%+v: the hosts have %v nodes", test, nodeCounts)
+		}
+	}
+}

@@ -19,7 +19,7 @@ import (
 const (
 	clockReadingCount = 16
 
-	// A host with minBatchNodeCount nodes is taken to be dedicated to the cluster.
+	// The hosts of a cluster with minBatchNodeCount nodes are taken to be dedicated to it.
 	minBatchNodeCount = 48
 )
 
@@ -62,7 +62,7 @@ func (c *Cluster) initializeHosts(ctx context.Context, options Options) error {
 			LoopPeriod:       options.LoopPeriod,
 			ShardCount:       options.ShardCount,
 			CoreCount:        coreCounts[index] / max(nodeCounts[index], 1),
-			IsBatchScheduled: nodeCounts[index] >= minBatchNodeCount,
+			IsBatchScheduled: isCrowded(nodeCounts[index], coreCounts[index], len(c.hostIndices)),
 			DisablePolicer:   options.DisablePolicer,
 			AllowProbes:      options.AllowProbes,
 			BundleMTU:        bundleMTU,
@@ -72,6 +72,11 @@ func (c *Cluster) initializeHosts(ctx context.Context, options Options) error {
 		}
 	}
 	return nil
+}
+
+// isCrowded reports whether a host is dedicated to the cluster, and has so many nodes that they compete for its cores.
+func isCrowded(nodeCount, coreCount, clusterNodeCount int) bool {
+	return nodeCount >= minBatchNodeCount || (clusterNodeCount >= minBatchNodeCount && nodeCount > 2*coreCount)
 }
 
 // reserveMemory gives each host the whole size, because the trees that decide its share are not planned yet.

@@ -17,6 +17,8 @@ const (
 	// Imbalance beyond toleratedImbalance costs imbalanceCost more, or a dense network would be cut around one node.
 	toleratedImbalance = 0.05
 	imbalanceCost      = 10
+	// The launcher and each manager need a core for each nodesPerControlCore nodes, which is eight at the growth target.
+	nodesPerControlCore = 160
 )
 
 // placement divides a network between hosts. A node's weight is the capacity of its links.
@@ -28,12 +30,12 @@ type placement struct {
 	hostIndices map[string]int
 }
 
-// assignHosts maps each node to the index of a host, by recursive bisection. Each host's
-// share of the link capacity matches its share of the cores, and little of it crosses hosts.
+// assignHosts maps each node to the index of a host. The managers get the hosts after the launcher's. The others are divided
+// by recursive bisection: each host's share of the link capacity matches its share of the cores, and little of it crosses hosts.
 func assignHosts(network api.Topology, coreCounts []int) map[string]int {
 	p := placement{links: network.Links, capacities: map[string]map[string]float64{}, weights: map[string]float64{}, hostIndices: map[string]int{}}
 	for index, id := range listNodeIDs(network) {
-		p.hostIndices[id] = index % len(coreCounts) // final for managers and for nodes without links
+		p.hostIndices[id] = (index + 1) % len(coreCounts) // final for managers and for nodes without links
 		p.capacities[id] = map[string]float64{}
 	}
 	for _, link := range network.Links {
@@ -41,8 +43,20 @@ func assignHosts(network api.Topology, coreCounts []int) map[string]int {
 		p.weights[link.A] += link.CapacityMbps
 		p.weights[link.B] += link.CapacityMbps
 	}
-	p.assignRegion(slices.Sorted(maps.Keys(p.weights)), 0, coreCounts)
+	controlHostCount := countControlHosts(network, coreCounts)
+	p.assignRegion(slices.Sorted(maps.Keys(p.weights)), controlHostCount, coreCounts[controlHostCount:])
 	return p.hostIndices
+}
+
+// countControlHosts returns how many of the first hosts get no relay or gateway. The launcher and each manager
+// have a host of their own if they need half of its cores, and if most hosts remain for the other nodes.
+func countControlHosts(network api.Topology, coreCounts []int) int {
+	hostCount := 1 + len(network.Managers)
+	neededCoreCount := len(listNodeIDs(network)) / nodesPerControlCore
+	if len(coreCounts) <= 2*hostCount || 2*neededCoreCount < slices.Max(coreCounts[:hostCount]) {
+		return 0
+	}
+	return hostCount
 }
 
 func (p placement) assignRegion(ids []string, firstHostIndex int, coreCounts []int) {

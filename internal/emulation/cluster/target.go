@@ -207,8 +207,10 @@ func sumPrimaryRates(arc workload.Arc, streams []api.Stream) (rateMbps float64) 
 // findBusiestRelay returns the relay that sends the highest rate, or the first of several.
 func findBusiestRelay(network api.Topology, streams []api.Stream) string {
 	rates := map[string]float64{}
-	for _, arc := range workload.ListArcs(network.Links...) {
-		rates[arc.From] += sumPrimaryRates(arc, streams)
+	for index := range streams {
+		for _, parent := range streams[index].Plan.Primary {
+			rates[parent] += streams[index].RateMbps
+		}
 	}
 	var busiest string
 	for _, relay := range network.Relays {

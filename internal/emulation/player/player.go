@@ -76,7 +76,7 @@ func PlayWorkload(ctx context.Context, target *cluster.Cluster, options Options)
 	var background sync.WaitGroup
 	background.Go(func() { p.activations.pollStreams(backgroundContext, p.client) })
 	background.Go(func() { repeatTask(backgroundContext, sampleInterval, func() { p.takeSample(ctx) }) })
-	background.Go(func() { repeatTask(backgroundContext, snapshotInterval, func() { p.takeSnapshot(backgroundContext) }) })
+	background.Go(func() { p.repeatSnapshots(backgroundContext) })
 	streams := p.playEvents(ctx)
 	stopBackground()
 	background.Wait()

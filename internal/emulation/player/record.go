@@ -21,6 +21,8 @@ const (
 	snapshotRetryTimeout = 2 * time.Second
 	drainTimeout         = 5 * time.Second
 	drainPollInterval    = 200 * time.Millisecond
+	// minIntervalPerListingTime bounds the share of the time in which a periodic listing runs.
+	minIntervalPerListingTime = 4
 )
 
 func (p *player) takeSample(ctx context.Context) {
@@ -43,6 +45,17 @@ func (p *player) logProgress(interval history.Interval, buckets []history.Bucket
 	}
 	deliveredMbps := float64(8*deliveredBytes) / interval.Duration().Seconds() / bpsPerMbps
 	p.Logger.Info(fmt.Sprintf("delivering %.1f Mbit/s", deliveredMbps), "admitted", admittedCount, "at", (interval.End - p.startedAt).Round(time.Second))
+}
+
+// repeatSnapshots lists less often if a listing is slow, because the load of the checker's listings is no part of the workload.
+func (p *player) repeatSnapshots(ctx context.Context) {
+	for dueAt := p.startedAt + snapshotInterval; p.sleepUntil(ctx, dueAt); {
+		startedAt := p.cluster.Clock.Now()
+		dueAt = startedAt + snapshotInterval
+		if p.takeSnapshot(ctx) {
+			dueAt = max(dueAt, startedAt+minIntervalPerListingTime*(p.cluster.Clock.Now()-startedAt))
+		}
+	}
 }
 
 // takeSnapshot records a linearizable listing, if the managers have a quorum.
