@@ -32,10 +32,12 @@ type Cause string
 
 // Causes.
 const (
-	// CauseInputLost means that the encoder sent nothing.
+	// CauseInputLost means that the encoder sent nothing, or no programme.
 	CauseInputLost Cause = "input-lost"
 	// CauseInputErrors means that the input had MPEG-TS or RTP errors, or lost messages ahead of the policer.
 	CauseInputErrors Cause = "input-errors"
+	// CauseInputDefect means that the input's transport stream lacked its PAT, a PMT, video, audio or its PCRs.
+	CauseInputDefect Cause = "input-defect"
 	// CauseInputReplaced means that another sender took over the input.
 	CauseInputReplaced Cause = "input-replaced"
 	CauseOverRate      Cause = "over-rate"
@@ -61,6 +63,10 @@ type InputErrorCounts struct {
 	ContinuityErrorCount uint64 `json:"continuity_error_count,omitempty"`
 	// TransportErrorCount counts the MPEG-TS packets whose transport_error_indicator is set (indicator 2.1).
 	TransportErrorCount uint64 `json:"transport_error_count,omitempty"`
+	// TableErrorCount counts the scrambled, corrupt or foreign sections in place of the PAT or a PMT (indicators 1.3, 1.5 and 2.2).
+	TableErrorCount uint64 `json:"table_error_count,omitempty"`
+	// PCRErrorCount counts the jumps of a PCR without a discontinuity_indicator (indicator 2.3b).
+	PCRErrorCount uint64 `json:"pcr_error_count,omitempty"`
 	// SequenceErrorCount counts the RTP packets that do not follow the previous one.
 	SequenceErrorCount uint64 `json:"sequence_error_count,omitempty"`
 }
@@ -70,6 +76,8 @@ func (c *InputErrorCounts) Add(other InputErrorCounts) {
 	c.SyncErrorCount += other.SyncErrorCount
 	c.ContinuityErrorCount += other.ContinuityErrorCount
 	c.TransportErrorCount += other.TransportErrorCount
+	c.TableErrorCount += other.TableErrorCount
+	c.PCRErrorCount += other.PCRErrorCount
 	c.SequenceErrorCount += other.SequenceErrorCount
 }
 
