@@ -15,7 +15,7 @@ late on a full link loses whatever its pacer cannot hold.
 | Tell the scheduler when the batch had left, and cap the tokens as of then | Built. The same model gives 13,392 bytes. It costs one clock read in each iteration |
 | Exceed the assumed bucket when the guarantees are far behind | It would drop packets just when the host is busy, which is the reported case. Not built |
 
-The depth is the bucket less two packets. One is the pacer's debt, and the other covers hellos and handshake messages, which never
+The depth is the bucket less two packets. One is the pacer's debt, and the other covers hellos, which never
 wait. The table exchange also used to bypass the pacer, and would have needed a third. It is now a control flow of the scheduler.
 
 A busy host batches for 2 to 4 ms, and a 15 KB bucket at 100 Mbit/s lasts 1.2 ms. So a link that has used its time makes the loop
@@ -49,3 +49,14 @@ capacity and is overbooked. Only a stream that already holds the arc is checked 
 
 The nodes pace at the higher of the true capacity and what the remaining reservations need. An operator may derate before the
 carrier's work begins, and that must not throttle a stream that the circuit still carries.
+
+## One datagram too many
+
+`TestVideoCrossesPolicedCircuitsAndTheCutOfADuct` failed once with one dropped datagram, and then passed 24 times. There were two ways to get that drop, and the log cannot tell which it was.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| The one spare packet covered a hello, but not a full-size probe, a handshake message and a hello together. All three are due when a cut link returns | `TestHandshakesAndProbesStayWithinADeclaredBurst` exceeded a bucket of 15,900 bytes by 157 | They are a control flow of the scheduler. Padding counts its headers, and on a link with `burst_bytes` a marker leaves in the iteration that has charged it |
+| The test's token bucket filter queues one frame, so it overflows if two cores send at once. The hosts' own ARP, IGMP and IPv6 frames were such a second sender | Bursts of 7 kB at a quarter of the rate had no drop in 11,150 frames. With small frames from a second process, 1 of 19,322 was dropped, and none waited for tokens | The circuits of the test carry only the nodes' datagrams |
+
+A third spare packet would have been simpler, but it lowers the rate that a link with a small bucket can reserve.

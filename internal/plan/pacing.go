@@ -33,7 +33,7 @@ func GetPacingBudget() PacingBudget {
 }
 
 // ComputePacerDepth returns the most tokens, in bytes, that the pacer of link may hold. The policer's bucket has room for two
-// more packets: the one that takes the pacer into debt, and the hellos and handshake messages that do not wait for the pacer.
+// more packets: the one that takes the pacer into debt, and the hellos and markers that do not wait for the pacer.
 func ComputePacerDepth(link nodeapi.Link) int {
 	packetBytes := min(link.MTU, api.MaxLinkPacketSize) + link.OverheadBytes
 	burstBytes := cmp.Or(link.BurstBytes, max(int(float64(link.CapacityBps)/8*defaultBurstTime.Seconds()), minBurstPacketCount*packetBytes))

@@ -96,12 +96,19 @@ func TestVideoCrossesPolicedCircuitsAndTheCutOfADuct(t *testing.T) {
 
 // addCircuit joins the ends of a link by a bridge of their own, which polices the direction from A. The policer
 // is a token bucket filter that queues one frame. It gets single frames, as from a network card.
+//
+// Such a queue also overflows if two cores send at once, whatever the rate. The hosts' kernels therefore send nothing on a circuit: no IPv6, IGMP or ARP.
 func (n *network) addCircuit(link api.TopologyLink) {
 	n.t.Helper()
-	n.runScript(fmt.Sprintf("ip link add circuit-%s up type bridge", link.B))
-	for host, address := range map[string]string{link.A: link.AAddress, link.B: link.BAddress} {
-		n.runScript(fmt.Sprintf(`ip link add %[1]s-to-%[2]s up master circuit-%[1]s type veth peer name wan-%[1]s netns $(<%[2]s.pid)
-			ssh root@%[2]s "ip address add %[3]s/30 dev wan-%[1]s && ip link set wan-%[1]s up gso_max_segs 1"`, link.B, host, netip.MustParseAddrPort(address).Addr()))
+	const disableIPv6 = "echo 1 > /proc/sys/net/ipv6/conf/default/disable_ipv6"
+	n.runScript(fmt.Sprintf("%s; ip link add circuit-%s up type bridge mcast_snooping 0", disableIPv6, link.B))
+	addresses := [2]netip.Addr{netip.MustParseAddrPort(link.AAddress).Addr(), netip.MustParseAddrPort(link.BAddress).Addr()}
+	for index, host := range []string{link.A, link.B} {
+		n.runScript(fmt.Sprintf(`ssh root@%[2]s "%[7]s"
+			ip link add %[1]s-to-%[2]s up master circuit-%[1]s type veth peer name wan-%[1]s address 02:00:00:00:01:0%[5]d netns $(<%[2]s.pid)
+			ssh root@%[2]s "ip address add %[3]s/30 dev wan-%[1]s && ip link set wan-%[1]s up gso_max_segs 1 &&
+				ip neighbour add %[4]s lladdr 02:00:00:00:01:0%[6]d dev wan-%[1]s"`,
+			link.B, host, addresses[index], addresses[1-index], index, 1-index, disableIPv6))
 	}
 	n.runScript(fmt.Sprintf("tc qdisc add dev %[1]s-to-%[1]s root tbf rate %[2]vmbit burst %[3]d limit 1514", link.B, link.CapacityMbps, link.BurstBytes))
 }

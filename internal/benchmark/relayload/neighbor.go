@@ -83,6 +83,7 @@ func (n *neighbor) run(ctx context.Context, getProgress func(monotime.Time) floa
 				lane.sendPackets(now, getProgress(now))
 			}
 			lane.session.Flush(int(ceilingCapacityBps / 8 * neighborPeriod.Seconds()))
+			lane.session.SendPaced(now)
 			lane.session.Poll(now)
 			lane.session.Flush(0)
 		}

@@ -100,7 +100,8 @@ func (b *branch) queueMarkers(now monotime.Time) (size int) {
 		}
 		marker := wire.Marker{Next: next, Generation: route.entry.Generation, Serial: route.markerSerial, IsLate: isLate || route.isMarkerLate}
 		dueAt := now
-		if arc.markers.sentNext == next && now.Sub(route.installedAt) >= confirmationTime {
+		// The pacer is charged now, so a marker that waited could join a later burst and exceed a declared one.
+		if arc.markers.sentNext == next && now.Sub(route.installedAt) >= confirmationTime && peer.entry.BurstBytes == 0 {
 			dueAt = getNextIdleTick(now - 1) // The marker of a silent stream only repeats what the child knows.
 		}
 		size += peer.queueMarker(now, marker, dueAt)

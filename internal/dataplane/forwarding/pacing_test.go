@@ -71,6 +71,43 @@ func TestALinkPassesItsCarriersPolicer(t *testing.T) {
 	}
 }
 
+// Each round has an iteration that has a full pacer, a backlog, a probe and a handshake request.
+func TestHandshakesAndProbesStayWithinADeclaredBurst(t *testing.T) {
+	const capacityBps, ipv6HeaderSize, largeSize = 100e6, 48, 1000
+	for burstBytes := 15_000; burstBytes < 16_500; burstBytes += 100 {
+		c := newChain(api.ModeReliable)
+		source, circuit := c.engines[sourceIndex], newChainLink(relayIndex, capacityBps)
+		circuit.BurstBytes = burstBytes
+		source.Apply(c.now, &nodeapi.Update{Links: []nodeapi.Link{circuit}})
+		policer := scheduler.Bucket{Rate: capacityBps / 8}
+		dropsLargeDatagrams := false
+		c.onDatagram = func(_ int, datagram []byte) bool {
+			if c.from != sourceIndex {
+				return true
+			}
+			policer.Refill(c.now, float64(burstBytes))
+			policer.Tokens -= float64(len(datagram) + ipv6HeaderSize)
+			if policer.Tokens < 0 {
+				t.Fatalf("the source has exceeded burst_bytes %d by %.0f bytes", burstBytes, -policer.Tokens)
+			}
+			return !dropsLargeDatagrams || len(datagram) < largeSize
+		}
+		c.publish(2000)
+		dropsLargeDatagrams = true
+		c.run(50 * time.Millisecond)
+		dropsLargeDatagrams = false
+
+		// A new code point starts a handshake.
+		circuit.DSCP = 46
+		source.Apply(c.now, &nodeapi.Update{Links: []nodeapi.Link{circuit}})
+		c.now = c.now.Add(20 * time.Millisecond)
+		c.run(2 * time.Second)
+		if c.deliveredCount != 2000 {
+			t.Fatalf("%d of 2000 packets were delivered", c.deliveredCount)
+		}
+	}
+}
+
 func TestALinkAddressThatTheSocketLacksIsNamed(t *testing.T) {
 	c := newChain(api.ModeReliable)
 	source, circuit := c.engines[sourceIndex], newChainLink(relayIndex, 1e9)

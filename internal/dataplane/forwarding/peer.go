@@ -39,6 +39,7 @@ type peer struct {
 	verificationEnd monotime.Time
 	scheduler       scheduler.Scheduler
 	control         controlQueue
+	sessionFlow     sessionFlow
 	tables          tableQueue
 	// test is nil unless the manager has asked for a test of the link.
 	test     *linkTest
@@ -96,6 +97,7 @@ func (p *peer) configure(entry nodeapi.Link) {
 	p.control.rateBps = controlBps
 	p.control.datagramSize = wire.MaxPlaintextSize(entry.MTU)
 	p.tables.configure(p, controlBps)
+	p.sessionFlow.configure(p)
 }
 
 // ethernetFramingSize is the preamble, header, checksum and gap of a frame.
@@ -123,6 +125,7 @@ func (p *peer) transmit(now monotime.Time) {
 	}
 	p.exchangeLoad()
 	p.session.SetBufferTime(p.engine.getBufferTime())
+	p.sessionFlow.activateIfDue(now)
 	p.tables.activateGuarantee(now)
 	p.test.activateFlows(now)
 	deadline := p.runScheduler(now)

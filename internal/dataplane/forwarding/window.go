@@ -6,6 +6,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
@@ -112,7 +113,7 @@ func (p *peer) runScheduler(now monotime.Time) monotime.Time {
 	p.window.hasSentPackets = false
 	window := p.computeWindow()
 	deadline := p.scheduler.Run(now, window)
-	p.scheduler.Charge(p.session.Flush(p.scheduler.GetIdleBytes()))
+	p.scheduler.Charge(p.session.Flush(p.computeIdleDatagramBytes()))
 	if p.scheduler.IsBlocked() || (window.IdleBytes > 0 && p.scheduler.GetWindow().IdleBytes <= 0) {
 		p.session.MarkBlocked(now)
 	}
@@ -121,6 +122,12 @@ func (p *peer) runScheduler(now monotime.Time) monotime.Time {
 	}
 	p.window.wasBlocked = p.scheduler.IsBlocked() || (p.window.wasBlocked && p.scheduler.GetLateness() > 0)
 	return deadline
+}
+
+// computeIdleDatagramBytes returns the size of the datagrams that fit the idle capacity with their headers and framing.
+func (p *peer) computeIdleDatagramBytes() int {
+	datagramSize := wire.MaxPlaintextSize(p.entry.MTU)
+	return p.scheduler.GetIdleBytes() * datagramSize / (datagramSize + p.session.UDPOverhead() + p.getAssumedFraming())
 }
 
 // computePacerDepth lets a busy link make up for a late iteration beyond the bucket that its

@@ -175,7 +175,7 @@ func (e *Endpoint) Receive(now monotime.Time, from Path, datagram []byte) error 
 	}
 }
 
-// SendReplies sends the answers to handshake requests. allocate returns the buffer for one datagram.
+// SendReplies sends the answers to handshake requests, except those for Session.SendPaced. allocate returns the buffer for one datagram.
 func (e *Endpoint) SendReplies(allocate func(path Path, size int) []byte) {
 	for _, queued := range e.replies {
 		copy(allocate(queued.path, len(queued.datagram)), queued.datagram)

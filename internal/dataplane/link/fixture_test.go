@@ -145,6 +145,9 @@ func (l *testLink) run(duration time.Duration) {
 			l.deliverDatagrams(index)
 			session.UpdateHealth(l.now)
 			session.endpoint.SendReplies(func(path Path, size int) []byte { return l.allocate(index, path, size) })
+			for session.HasPacedDatagram(l.now) {
+				session.SendPaced(l.now)
+			}
 			if session.Poll(l.now); session.Health() != Down && !l.isSilent[index] {
 				session.SendPacket(l.now, &wire.PacketHeader{}, testPayload)
 			}

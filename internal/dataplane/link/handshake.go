@@ -56,28 +56,36 @@ func (s *Session) SetAddress(address Path) {
 	}
 }
 
-// pollHandshake runs a handshake while the session has no key, an old key, or a silent peer.
+// needsHandshake reports whether the session has no key, an old key, or a silent peer.
+func (s *Session) needsHandshake(now monotime.Time) bool {
+	return s.address.Remote.IsValid() && (now >= s.rekeyAt || s.GetSilence(now) >= plan.DetectionTime)
+}
+
+// pollHandshake discards an expired key, and a handshake that is no longer needed.
 func (s *Session) pollHandshake(now monotime.Time) {
-	i := &s.initiator
 	if s.health == Down && s.keys.current != nil && s.keys.current.hasExpired(now) {
 		s.keys = keyRing{pending: s.keys.pending}
 	}
-	if !s.address.Remote.IsValid() || (now < s.rekeyAt && s.GetSilence(now) < plan.DetectionTime) {
-		i.stop()
-		return
+	if !s.needsHandshake(now) {
+		s.initiator.stop()
 	}
-	if now.Sub(i.sentAt) < max(handshakeRetryInterval, s.probeInterval, s.RoundTrip()*5/4) {
-		return
-	}
-	if i.sentAt = now; i.message == nil || now >= i.deadline {
+}
+
+func (s *Session) isHandshakeDue(now monotime.Time) bool {
+	return s.needsHandshake(now) && now.Sub(s.initiator.sentAt) >= max(handshakeRetryInterval, s.probeInterval, s.RoundTrip()*5/4)
+}
+
+func (s *Session) sendHandshake(now monotime.Time) {
+	i := &s.initiator
+	i.sentAt = now
+	if i.message == nil || now >= i.deadline {
 		s.startHandshake(now)
 	}
 	path := s.address
 	if i.keys == nil {
 		path.Local, path.Remote = s.keys.pending.path.Local, s.keys.pending.path.Remote
 	}
-	s.config.ChargeFraming()
-	copy(s.allocate(path, len(i.message)), i.message)
+	s.sendUnsealed(path, i.message)
 }
 
 func (s *Session) startHandshake(now monotime.Time) {

@@ -123,25 +123,34 @@ func (s *Session) pollHello(now monotime.Time) monotime.Time {
 	if now >= s.getHelloDeadline() {
 		s.sendHello(now, false)
 	}
-	isComingUp := s.health == Down && now.Sub(s.receivedAt) < plan.DetectionTime
-	if (isComingUp || s.isProbeRequested) && now.Sub(s.probeSentAt) >= s.probeInterval {
-		s.isProbeRequested, s.probeSentAt = false, now
-		s.sendHello(now, true)
-	}
-	s.padIdleLink(now)
 	return s.getHelloDeadline()
 }
 
-// padIdleLink sends a full-size datagram in place of the stream packets that would test the link's MTU. The next
-// hello reports its size, so a peer that has missed it requests probes. A link whose stream packets pass stays up,
-// and a node with the longest batches, which is near an overload, adds no traffic (I14).
-func (s *Session) padIdleLink(now monotime.Time) {
+func (s *Session) isProbeDue(now monotime.Time) bool {
+	isComingUp := s.health == Down && now.Sub(s.receivedAt) < plan.DetectionTime
+	return (isComingUp || s.isProbeRequested) && now.Sub(s.probeSentAt) >= s.probeInterval && s.keys.current != nil
+}
+
+func (s *Session) sendProbe(now monotime.Time) {
+	s.pollHello(now) // The probe would postpone a small hello that is due.
+	s.isProbeRequested = false
+	s.probeSentAt = now
+	s.sendHello(now, true)
+}
+
+// isPaddingDue is false for a link whose stream packets pass. A node with the longest batches, which is near an overload, adds no traffic (I14).
+func (s *Session) isPaddingDue(now monotime.Time) bool {
 	idleTime := now.Sub(max(s.packetSentAt, s.packetReceivedAt, s.probeSentAt))
-	if idleTime >= paddingPeriodFactor*s.probeInterval && s.health != Down && s.minInterval < HelloInterval {
-		s.probeSentAt = now
-		clear(s.probe)
-		s.recordSend(now, s.sendAlone(s.probe, false))
-	}
+	return idleTime >= paddingPeriodFactor*s.probeInterval && s.health != Down && s.minInterval < HelloInterval
+}
+
+// padIdleLink sends a full-size datagram in place of the stream packets that would test the link's MTU. The next
+// hello reports its size, so a peer that has missed it requests probes.
+func (s *Session) padIdleLink(now monotime.Time) {
+	s.pollHello(now)
+	s.probeSentAt = now
+	clear(s.probe)
+	s.recordSend(now, s.sendAlone(s.probe, false))
 }
 
 func (s *Session) sendHello(now monotime.Time, isProbe bool) {

@@ -58,7 +58,7 @@ func (s *Session) SendPacket(now monotime.Time, header *wire.PacketHeader, paylo
 }
 
 // Flush sends what is queued, and lets padding and probes use idleBytes. It must follow the Send methods and Poll, before any other
-// call. It returns the bytes on the wire beyond the results of the Send methods: hellos, handshakes, probes and padding.
+// call. It returns the bytes on the wire beyond the results of the Send methods: hellos, segmentation probes and padding.
 func (s *Session) Flush(idleBytes int) int {
 	s.emptyOutbox(idleBytes)
 	unreportedBytes := max(s.outbox.unreportedBytes, 0)

@@ -3,6 +3,7 @@ package link
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 
 	"github.com/flynn/noise"
 
@@ -11,8 +12,12 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
-// maxRefusalCount bounds the refusals between two calls of SendReplies.
-const maxRefusalCount = 1024
+const (
+	// maxRefusalCount bounds the refusals between two calls of SendReplies.
+	maxRefusalCount = 1024
+	// maxResponseCount bounds the responses that wait for one link's pacer.
+	maxResponseCount = 64
+)
 
 // request is a HandshakeRequest datagram. Nothing in it is authenticated.
 type request struct {
@@ -89,16 +94,30 @@ func (e *Endpoint) queueResponse(now monotime.Time, received request, keys *hand
 	if len(datagram) > wire.MaxDatagramSize {
 		return wire.ErrMalformed // The request has ids that no topology allows.
 	}
-	e.replies = append(e.replies, reply{path: received.from, datagram: datagram})
+	e.queueReply(session, reply{path: received.from, datagram: datagram})
 
 	// A multihomed peer may send from an address that this node cannot reach. A response
 	// that arrives at its configured address makes it send from that one.
 	if session != nil && session.address.Remote.IsValid() && session.address.Remote != received.from.Remote {
-		e.replies = append(e.replies, reply{path: Path{Local: received.from.Local, Remote: session.address.Remote, DSCP: session.address.DSCP}, datagram: datagram})
+		e.queueReply(session, reply{path: Path{Local: received.from.Local, Remote: session.address.Remote, DSCP: session.address.DSCP}, datagram: datagram})
 		session.faults.record(now, ReasonAddress, fmt.Errorf("node %s sends from %s instead of %s, and answers reach it at neither address",
 			name.PeerID, received.from.Remote, session.address.Remote))
 	}
 	return nil
+}
+
+// queueReply passes a response to session, which may be nil, if it takes the session's link.
+func (e *Endpoint) queueReply(session *Session, response reply) {
+	switch {
+	case session == nil || !session.hasRemote(response.path.Remote):
+		e.replies = append(e.replies, response)
+	case len(session.responses) < maxResponseCount:
+		session.responses = append(session.responses, response)
+	}
+}
+
+func (s *Session) hasRemote(remote netip.AddrPort) bool {
+	return remote == s.address.Remote || (s.keys.current != nil && remote == s.keys.current.path.Remote)
 }
 
 // receiveConfirm installs the key of a handshake, now that its initiator has proven its identity.

@@ -45,6 +45,8 @@ type Session struct {
 	capacityBps int64
 
 	initiator initiator
+	// responses holds the answers to the peer's handshake requests until SendPaced.
+	responses []reply
 	rekeyAt   monotime.Time
 	// lastVoidCookie is the serial of the newest cookie that can no longer install a key.
 	lastVoidCookie uint64
@@ -232,7 +234,7 @@ func (s *Session) encodeSizes(payload []byte, paddingSize int) []byte {
 	return sizes
 }
 
-// Poll sends the handshake messages and hellos that are due, and returns the next deadline. Flush must follow.
+// Poll sends the hellos that are due, and returns the next deadline, which also suffices for SendPaced. Flush must follow.
 func (s *Session) Poll(now monotime.Time) monotime.Time {
 	if s.proxy != nil {
 		return now.Add(IdleHelloInterval).Truncate(IdleHelloInterval)
