@@ -39,6 +39,8 @@ const (
 	AlarmOverRate      AlarmKind = "over-rate"
 	AlarmInputErrors   AlarmKind = "input-errors"
 	AlarmInputReplaced AlarmKind = "input-replaced"
+	// AlarmInputDefect means that an input's transport stream lacks its PAT, a PMT, video, audio or its PCRs.
+	AlarmInputDefect AlarmKind = "input-defect"
 	// AlarmStandbyLost means that only one of a stream's two inputs is on air.
 	AlarmStandbyLost   AlarmKind = "standby-lost"
 	AlarmOutputFailed  AlarmKind = "output-failed"

@@ -20,7 +20,7 @@ type InputHealth string
 // Values of InputHealth.
 const (
 	InputHealthGood     InputHealth = "good"
-	InputHealthDegraded InputHealth = "degraded" // persistent errors, or an abnormal pause in the last 5 s
+	InputHealthDegraded InputHealth = "degraded" // a defect, persistent errors or an abnormal pause in the last 5 s
 	InputHealthLost     InputHealth = "lost"     // no programme for 1 s, although padding or tables may arrive
 )
 
@@ -30,7 +30,7 @@ type InputStatus struct {
 	Error string        `json:"error,omitempty"`
 	// Health is empty in the states EndpointWaiting and EndpointFailed.
 	Health InputHealth `json:"health,omitempty"`
-	// HealthCause, which is CauseInputLost or CauseInputErrors, and HealthDetail explain a Health that is not good.
+	// HealthCause, which is CauseInputLost, CauseInputDefect or CauseInputErrors, and HealthDetail explain a Health that is not good.
 	HealthCause  Cause  `json:"health_cause,omitempty"`
 	HealthDetail string `json:"health_detail,omitempty"`
 	// SkewMs is the time between the two copies of a merged stream's packets. The gateway that merges them reports it.
@@ -68,6 +68,10 @@ type InputStatus struct {
 	// RejectedCount counts the datagrams or connections of a second or disallowed sender.
 	RejectedCount uint64 `json:"rejected_count"`
 	InputErrorCounts
+	// TransportStream is set while the input is MPEG-TS, except in the summary of a stream.
+	TransportStream *TransportStream `json:"transport_stream,omitempty"`
+	// SRTConnection is set while the input has an SRT sender.
+	SRTConnection *SRTConnection `json:"srt_connection,omitempty"`
 }
 
 // Finish describes a native transmission that its sender has finished.
@@ -122,4 +126,6 @@ type OutputStatus struct {
 	ConnectionCount int `json:"connection_count,omitempty"`
 	// DropCount counts the messages that a slow or unreachable peer did not get.
 	DropCount uint64 `json:"drop_count"`
+	// SRTConnections may be up to 5 s old, and omits a change of a round trip below 5 ms or a quarter.
+	SRTConnections []SRTConnection `json:"srt_connections,omitempty"`
 }

@@ -92,6 +92,8 @@ type HistoryRecord struct {
 	Detail    string               `json:"detail,omitempty" cbor:"19,keyasint,omitempty"`
 	// IsRedundant is set for an incident of an input on which the receivers did not depend.
 	IsRedundant bool `json:"redundant,omitempty" cbor:"20,keyasint,omitempty"`
+	// HasPadding is set for api.CauseInputLost if messages without a programme arrived. The receivers then measure no silence.
+	HasPadding bool `json:"padding,omitempty" cbor:"25,keyasint,omitempty"`
 }
 
 // InputFault is a current or very recent incident of an input. The leader turns it into an alarm and two events.

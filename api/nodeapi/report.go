@@ -1,6 +1,8 @@
 package nodeapi
 
 import (
+	"reflect"
+	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -103,4 +105,16 @@ func AdvanceFaultMs(faultMs int64, elapsed time.Duration) int64 {
 		return 0
 	}
 	return faultMs + elapsed.Milliseconds()
+}
+
+// AreReceiversEqual compares a and b, and their SRT connections with areConnectionsEqual. It may replace a.Outputs by a changed copy.
+func AreReceiversEqual(a, b *api.ReceiverStatus, areConnectionsEqual func(a, b api.SRTConnection) bool) bool {
+	for index := range min(len(a.Outputs), len(b.Outputs)) {
+		connections := b.Outputs[index].SRTConnections
+		if len(connections) > 0 && slices.EqualFunc(a.Outputs[index].SRTConnections, connections, areConnectionsEqual) {
+			a.Outputs = slices.Clone(a.Outputs)
+			a.Outputs[index].SRTConnections = connections
+		}
+	}
+	return reflect.DeepEqual(a, b)
 }

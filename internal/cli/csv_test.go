@@ -43,8 +43,8 @@ func TestCSVOfAMonthHasEachStreamsOwnTimesAndTheTotals(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, expected := range []string{
-		"\r\nreceiver,match,east,2027-03-06T15:42:00.000Z,30000,0.5,30,15,0,,,,,,,,,customer=league,,2027-03-06 15:42:00\r\n",
-		"\r\nsite,,east,,,0.75,90,15,10,", "\r\nlabel,,,,,0.75,60,15,0,,,,,,,,,customer=league,", ",120,15,10,,,,,,,,,,,\r\n",
+		"\r\nreceiver,match,east,2027-03-06T15:42:00.000Z,30000,0.5,30,15,0,,,,,,,,,customer=league,,2027-03-06 15:42:00,,\r\n",
+		"\r\nsite,,east,,,0.75,90,15,10,", "\r\nlabel,,,,,0.75,60,15,0,,,,,,,,,customer=league,", ",120,15,10,,,,,,,,,,,,,\r\n",
 	} {
 		if !strings.Contains(output.String(), expected) {
 			t.Errorf("the CSV lacks %q:\n%s", expected, output.String())

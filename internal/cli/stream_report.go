@@ -113,8 +113,8 @@ func writeStreamReportTable(output io.Writer, report api.StreamHistory) error {
 	for _, incident := range report.Incidents {
 		detail := incident.Detail
 		if counts := incident.InputErrorCounts; counts != (api.InputErrorCounts{}) {
-			detail += fmt.Sprintf(" (sync %d, continuity %d, transport %d, sequence %d)",
-				counts.SyncErrorCount, counts.ContinuityErrorCount, counts.TransportErrorCount, counts.SequenceErrorCount)
+			detail += fmt.Sprintf(" (sync %d, continuity %d, transport %d, sequence %d, table %d, PCR %d)", counts.SyncErrorCount,
+				counts.ContinuityErrorCount, counts.TransportErrorCount, counts.SequenceErrorCount, counts.TableErrorCount, counts.PCRErrorCount)
 		}
 		table.addRow(formatReportTime(incident.StartAt), formatReportDuration(incident.DurationMs, incident.IsOngoing),
 			incident.Site, incident.Cause, incident.Target, incident.LostCount, detail)
@@ -126,7 +126,7 @@ func writeStreamReportTable(output io.Writer, report api.StreamHistory) error {
 func writeStreamReportCSV(output io.Writer, list api.StreamHistoryList) error {
 	table := newCSVTable(output, "record", "stream", "site", "start_at", "duration_ms", "availability", "on_air_s", "errored_s", "unknown_s",
 		"cause", "target", "lost_count", "sync_error_count", "continuity_error_count", "sequence_error_count", "ongoing", "detail", "labels",
-		"transport_error_count", "start_utc")
+		"transport_error_count", "start_utc", "table_error_count", "pcr_error_count")
 	addTotals := func(record string, report api.StreamHistory, site, labels string, totals api.ReceiverHistory) {
 		var startText, start, durationMs, availability any = "", "", "", ""
 		if !report.StartAt.IsZero() {
@@ -136,7 +136,7 @@ func writeStreamReportCSV(output io.Writer, list api.StreamHistoryList) error {
 			availability = totals.Availability
 		}
 		table.addRow(record, report.ID, site, startText, durationMs, availability, totals.OnAirSeconds, totals.ErroredSeconds, totals.UnknownSeconds,
-			"", "", "", "", "", "", "", "", labels, "", start)
+			"", "", "", "", "", "", "", "", labels, "", start, "", "")
 	}
 	for _, report := range list.Streams {
 		var labels []string
@@ -151,7 +151,7 @@ func writeStreamReportCSV(output io.Writer, list api.StreamHistoryList) error {
 			table.addRow("incident", report.ID, incident.Site, formatReportTime(incident.StartAt), incident.DurationMs, "", "", "", "",
 				string(incident.Cause), incident.Target, incident.LostCount,
 				incident.SyncErrorCount, incident.ContinuityErrorCount, incident.SequenceErrorCount, incident.IsOngoing, incident.Detail, labelText,
-				incident.TransportErrorCount, incident.StartAt)
+				incident.TransportErrorCount, incident.StartAt, incident.TableErrorCount, incident.PCRErrorCount)
 		}
 	}
 	for _, site := range slices.Sorted(maps.Keys(list.SiteTotals)) {

@@ -18,7 +18,11 @@ func writeStreamList(output io.Writer, list api.StreamList) error {
 		if live := stream.GetLiveInputStatus(); live != nil {
 			input = *live
 		}
-		table.addRow(stream.ID, formatStreamState(stream), stream.Source, stream.RateMbps, input.State, formatMbps(input.OfferedBps), input.PolicerDropCount,
+		state := string(input.State)
+		if input.Health == api.InputHealthDegraded {
+			state = string(input.Health)
+		}
+		table.addRow(stream.ID, formatStreamState(stream), stream.Source, stream.RateMbps, state, formatMbps(input.OfferedBps), input.PolicerDropCount,
 			formatOnAirCount(stream), formatIDList(stream.ExposedFailures), formatLabels(stream.Labels))
 	}
 	return table.flush()
@@ -40,8 +44,11 @@ func writeStream(output io.Writer, stream api.Stream) error {
 	for _, warning := range stream.Warnings {
 		table.addRow("Warning:", warning)
 	}
+	addPIDRows(table, "INPUT PID", stream.InputStatus)
+	addPIDRows(table, "BACKUP PID", stream.BackupInputStatus)
 	addReceiverRows(table, stream)
 	addOutputRows(table, stream)
+	addSRTRows(table, stream)
 	if stream.Plan.Primary == nil { // A scope hides the plan of a stream that has other sites.
 		return table.flush()
 	}

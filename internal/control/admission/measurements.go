@@ -2,7 +2,6 @@ package admission
 
 import (
 	"maps"
-	"reflect"
 	"sync/atomic"
 	"time"
 
@@ -64,7 +63,8 @@ func (r *measurementRecord) mergeReport(now time.Time, report *nodeapi.Report, c
 func differOnlyInCounters(a, b api.ReceiverStatus) bool {
 	a.RateBps, a.MaxGapMs, a.LowestCleanLatencyMs = b.RateBps, b.MaxGapMs, b.LowestCleanLatencyMs
 	a.RepairCount, a.DiscontinuityCount, a.LateCount = b.RepairCount, b.DiscontinuityCount, b.LateCount
-	return a.FaultMs == 0 && reflect.DeepEqual(&a, &b) // Equal ages in two reports are those of two faults.
+	ignoreFigures := func(_, _ api.SRTConnection) bool { return true }
+	return a.FaultMs == 0 && nodeapi.AreReceiversEqual(&a, &b, ignoreFigures) // Equal ages in two reports are those of two faults.
 }
 
 // receiverChanges records when the receivers of each stream last changed in more than their counters.

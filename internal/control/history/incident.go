@@ -15,16 +15,22 @@ type incident struct {
 	// cause is empty for a silence that the receiver could not classify, because no message followed it.
 	cause          api.Cause
 	target, detail string
-	lostCount      uint64
-	errors         api.InputErrorCounts
-	isOngoing      bool
+	// paddingDetail is detail for a source's silence in which messages without a programme arrived.
+	paddingDetail string
+	lostCount     uint64
+	errors        api.InputErrorCounts
+	isOngoing     bool
 }
 
 func newIncident(stored *record) incident {
-	return incident{
+	fault := incident{
 		interval: interval{stored.StartAt, stored.EndAt}, cause: stored.Cause, target: stored.Node,
 		detail: stored.Detail, lostCount: stored.LostCount, errors: stored.Errors,
 	}
+	if stored.HasPadding {
+		fault.paddingDetail = stored.Detail
+	}
+	return fault
 }
 
 // isNetworkFault reports whether messages were lost or late on their way.
@@ -67,13 +73,16 @@ func collectPeriods(incidents []incident, isSelected func(*incident) bool) inter
 func mergeIncidents(incidents []incident, combineLosses func(a, b uint64) uint64) []incident {
 	const mergeDistance = second / 4
 	type series struct {
-		cause  api.Cause
-		target string
+		cause          api.Cause
+		target, defect string
 	}
 	sortIncidents(incidents)
 	merged, latestIndices := incidents[:0], map[series]int{}
 	for _, next := range incidents {
-		key := series{next.cause, next.target}
+		key := series{cause: next.cause, target: next.target}
+		if next.cause == api.CauseInputDefect {
+			key.defect = next.detail
+		}
 		if index, found := latestIndices[key]; found && next.start < merged[index].end+mergeDistance {
 			latest := &merged[index]
 			latest.end, latest.lostCount = max(latest.end, next.end), combineLosses(latest.lostCount, next.lostCount)

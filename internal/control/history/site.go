@@ -282,6 +282,9 @@ func (s *siteHistory) describeSegment(part segment) incident {
 		fault.target, fault.detail = part.gateway.id, findLatest(absences, part.end).detail
 	case part.Cause == api.CauseInputLost:
 		fault.target = b.versions.getLatestLive().Source
+		if silence := findLatest(b.source.silences, part.end); silence.touches(part.interval) {
+			fault.detail = silence.paddingDetail
+		}
 	case part.IsSourceFault:
 		fault.target, _ = b.source.findOutage(part.interval)
 	case part.Cause == api.CauseGatewayDown:

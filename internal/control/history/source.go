@@ -120,6 +120,9 @@ func (s *sourceHistory) addIncident(stored *record) {
 		s.redundantIncidents = append(s.redundantIncidents, fault)
 	case fault.cause == api.CauseInputLost:
 		s.silences = append(s.silences, fault)
+		if stored.HasPadding {
+			s.sharedIncidents = append(s.sharedIncidents, fault)
+		}
 	case fault.cause == api.CauseNetworkLoss:
 		s.discards = append(s.discards, fault)
 		fallthrough
@@ -167,6 +170,7 @@ func (s *sourceHistory) explain(incidents []incident, fault incident, delay time
 		fault.cause = api.CauseInputLost
 		if silence := findLatest(s.silences, ingest.end); silence.touches(ingest) {
 			fault.target = silence.target
+			fault.detail = silence.paddingDetail
 		} else if discard := findLatest(s.discards, ingest.end+restartAllowance); discard.end >= ingest.start {
 			fault.cause, fault.target = discard.cause, discard.target
 		}

@@ -113,6 +113,7 @@ func (s *Scope) redactInput(source, url *string, status **api.InputStatus) {
 		*status = &api.InputStatus{
 			State: full.State, Health: full.Health, HealthCause: full.HealthCause, IsStandby: full.IsStandby,
 			HasFinished: full.HasFinished, LastFinish: full.LastFinish, OnAirMs: full.OnAirMs, OfferedBps: full.OfferedBps,
+			TransportStream: full.TransportStream,
 		}
 	}
 }

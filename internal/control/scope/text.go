@@ -25,7 +25,7 @@ var (
 	// sourceTextKinds may hold the URL of the stream's input or the address of its sender.
 	sourceTextKinds = []string{
 		string(api.CauseInputLost), string(api.CauseInputErrors), string(api.CauseInputReplaced), string(api.CauseOverRate), string(api.CauseSourceSwitch),
-		string(api.AlarmStandbyLost), string(api.AlarmInputSkew),
+		string(api.CauseInputDefect), string(api.AlarmStandbyLost), string(api.AlarmInputSkew),
 		string(api.EventInputRestored), string(api.EventInputOverRate), string(api.EventInputOverRateEnded), string(api.EventInputErrorsEnded),
 		string(api.EventInputReplacedEnded), string(api.EventInputSwitched),
 		"input-failed", "lost", "unreachable", "unknown", warningKind,

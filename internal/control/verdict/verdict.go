@@ -51,7 +51,8 @@ const (
 // Gateway is the measurement of one stream at one gateway.
 type Gateway struct {
 	Flow Flow
-	// Fault is what the gateway has found wrong with a stream that is Flowing.
+	// Fault is what the gateway has found wrong with a stream that is Flowing. A Stopped
+	// source has api.CauseInputLost while it passes on messages without a programme.
 	Fault api.Cause
 	// The remaining fields apply to a receiver. IsSourceFault tells that Fault arose at the source.
 	IsSourceFault bool
@@ -191,6 +192,10 @@ func judgeDelivery(source, receiver Gateway) Verdict {
 		return Verdict{State: OffAir, Cause: api.CauseOutputFailed}
 	case receiver.IsStandby:
 		return Verdict{State: Unknown}
+	case receiver.Fault == api.CauseInputDefect:
+		return Verdict{State: OffAir, Cause: api.CauseInputDefect, IsSourceFault: true}
+	case source.Fault == api.CauseInputDefect, source.Flow == Stopped && source.Fault != "":
+		return Verdict{State: OffAir, Cause: source.Fault, IsSourceFault: true}
 	case receiver.Fault != "":
 		return Verdict{State: Impaired, Cause: receiver.Fault, IsSourceFault: receiver.IsSourceFault}
 	case source.Fault != "":

@@ -1,8 +1,8 @@
 package agent
 
 import (
+	"math"
 	"math/rand/v2"
-	"reflect"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -14,6 +14,10 @@ const (
 	rateToleranceDivisor = 100
 	// faultAgeTolerance covers the time between a measurement and its report.
 	faultAgeTolerance = 100 * time.Millisecond
+	// The figures of SRT connections alone make a receiver's status a change at most once in connectionReportInterval.
+	// A round trip that is within roundTripToleranceMs, or within a quarter, never does.
+	connectionReportInterval = 5 * time.Second
+	roundTripToleranceMs     = 5
 )
 
 // measurementEncoder leaves the receivers that have not changed out of the reports. It is not safe for concurrent use.
@@ -85,5 +89,11 @@ func (s *sentReceiver) isEquivalent(now time.Time, status *api.ReceiverStatus) b
 		return false
 	}
 	status.RateBps, status.FaultMs = s.status.RateBps, s.status.FaultMs
-	return reflect.DeepEqual(status, &s.status)
+	isRecent := now.Sub(s.measuredAt) < connectionReportInterval
+	return nodeapi.AreReceiversEqual(status, &s.status, func(measured, sent api.SRTConnection) bool {
+		if math.Abs(measured.RoundTripMs-sent.RoundTripMs) <= max(roundTripToleranceMs, sent.RoundTripMs/4) {
+			measured.RoundTripMs = sent.RoundTripMs
+		}
+		return measured == sent || (isRecent && measured.Peer == sent.Peer)
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
+	"github.com/palomar-broadcast/treecast/internal/mpegts/mpegtstest"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 
 // newTransportEncoder returns an encoder.replacePacket that sends MPEG-TS without errors, with the PID that selectPID returns.
 func newTransportEncoder(selectPID func(index int) int) func(int, []byte) [][]byte {
-	sequence, counters := uint16(0), map[int]byte{}
+	sequence, counters, tables := uint16(0), map[int]byte{}, mpegtstest.Packetizer{}
 	return func(index int, packet []byte) [][]byte {
 		pid := videoPID
 		if index >= faultIndex {
@@ -35,7 +36,12 @@ func newTransportEncoder(selectPID func(index int) int) func(int, []byte) [][]by
 		}
 		sequence++
 		binary.BigEndian.PutUint16(packet[2:], sequence)
-		for part := range slices.Chunk(packet[12:], 188) {
+		end := len(packet)
+		if pid == videoPID && index%10 == 9 {
+			end -= 2 * 188
+			copy(packet[end:], tables.AppendTables(nil))
+		}
+		for part := range slices.Chunk(packet[12:end], 188) {
 			counters[pid]++
 			copy(part, []byte{0x47, byte(pid >> 8), byte(pid), 0x10 | counters[pid]%16})
 		}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/recording"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -34,6 +35,9 @@ type StreamTotals struct {
 	Role    string
 	IsOnAir bool
 	recording.Totals
+	// TransportStream is nil unless the end is an input that is MPEG-TS.
+	TransportStream *api.TransportStream
+	SRTConnections  []api.SRTConnection
 }
 
 // SampleStreams records the faults that no message reveals. Call it about ten times a second.
@@ -51,16 +55,23 @@ func (g *Gateway) ListInputFaults(now monotime.Time) (faults []nodeapi.InputFaul
 }
 
 // ListStreamTotals returns the counters of the streams that are not deleted, oldest stream first.
-func (g *Gateway) ListStreamTotals() (totals []StreamTotals) {
+func (g *Gateway) ListStreamTotals(now monotime.Time) (totals []StreamTotals) {
 	for _, s := range g.streams {
 		if s.HasEnded {
 			continue
 		}
 		for _, source := range s.inputs.AppendInputs(nil) {
-			totals = append(totals, StreamTotals{s.Info.ID, source.GetRole(), source.Recorder.IsOnAir(), source.Recorder.GetTotals()})
+			totals = append(totals, StreamTotals{
+				StreamID: s.Info.ID, Role: source.GetRole(), IsOnAir: source.Recorder.IsOnAir(), Totals: source.Recorder.GetTotals(),
+				TransportStream: source.SampleTransportStream(now), SRTConnections: source.ListSRTConnections(),
+			})
 		}
 		if r := s.receiver; r != nil {
-			totals = append(totals, StreamTotals{s.Info.ID, "receiver", r.Recorder.IsOnAir(), r.Recorder.GetTotals()})
+			receiver := StreamTotals{StreamID: s.Info.ID, Role: "receiver", IsOnAir: r.Recorder.IsOnAir(), Totals: r.Recorder.GetTotals()}
+			for _, output := range r.ListOutputs() {
+				receiver.SRTConnections = append(receiver.SRTConnections, driver.ListSRTConnections(output.Handle)...)
+			}
+			totals = append(totals, receiver)
 		}
 	}
 	return totals

@@ -31,8 +31,8 @@ type occurrence struct {
 	lostCount  uint64
 	errors     api.InputErrorCounts
 	detail     string
-	// isRedundant is nodeapi.HistoryRecord.IsRedundant.
-	isRedundant bool
+	// isRedundant and hasPadding are the fields of a nodeapi.HistoryRecord.
+	isRedundant, hasPadding bool
 }
 
 // addOccurrence starts an incident, or extends the latest one of the same cause.
@@ -56,6 +56,7 @@ func (s *span) addOccurrence(fault occurrence) {
 	}
 	incident := series.latest
 	incident.EndAt, incident.Detail = max(incident.EndAt, int64(fault.end)), cmp.Or(fault.detail, incident.Detail)
+	incident.HasPadding = incident.HasPadding || fault.hasPadding
 	incident.LostCount += fault.lostCount
 	incident.Errors.Add(fault.errors)
 	s.totals.LostCount += fault.lostCount
@@ -63,6 +64,10 @@ func (s *span) addOccurrence(fault occurrence) {
 }
 
 func (i *incidentSeries) mustExtend(fault occurrence) bool {
-	return i.latest != nil && i.latest.IsRedundant == fault.isRedundant &&
-		(fault.start.Sub(monotime.Time(i.latest.EndAt)) < mergeDistance || i.fullAt.Sub(fault.start) >= incidentBurst*incidentInterval)
+	if i.latest == nil || i.latest.IsRedundant != fault.isRedundant {
+		return false
+	}
+	isOtherDefect := fault.cause == api.CauseInputDefect && fault.detail != i.latest.Detail
+	isAdjacent := fault.start.Sub(monotime.Time(i.latest.EndAt)) < mergeDistance
+	return (isAdjacent && !isOtherDefect) || i.fullAt.Sub(fault.start) >= incidentBurst*incidentInterval
 }

@@ -15,7 +15,7 @@ func (s *streamVerdict) describeInput() Condition {
 		return Badge{string(api.CauseOverRate), severity}.withReason(source.status.Warning)
 	case result.State == verdict.OnAir:
 		return badgeOnAir.withReason("")
-	case result.State == verdict.Impaired:
+	case result.State == verdict.Impaired, result.Cause == api.CauseInputDefect:
 		return Badge{string(result.Cause), severity}.withReason(source.detail)
 	case result.Cause == "":
 		return badgeWaiting.withReason("")

@@ -51,7 +51,7 @@ func getSeverity(result verdict.Verdict) api.Severity {
 func (s *streamVerdict) listInputAlarms() (alarms []api.Alarm) {
 	if result, source := s.sourceVerdict, &s.source; result.IsSourceFault {
 		kind := api.AlarmInputLost
-		if result.State == verdict.Impaired {
+		if result.State == verdict.Impaired || result.Cause == api.CauseInputDefect {
 			kind = api.AlarmKind(result.Cause)
 		}
 		alarms = append(alarms, api.Alarm{

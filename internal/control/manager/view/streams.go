@@ -38,12 +38,18 @@ type StreamFilter struct {
 }
 
 // IterateStreams yields the streams that match filter, in order of id, and holds only a few of their documents
-// at a time. A summary omits the plans and the status of each receiver.
+// at a time. A summary omits the plans, the PIDs and the status of each receiver.
 func (v View) IterateStreams(filter StreamFilter, isSummary bool) iter.Seq[api.Stream] {
 	describeStream := v.DescribeStream
 	if isSummary {
 		describeStream = func(stream *state.Stream) api.Stream {
-			return v.addMeasurements(v.State.SummarizeStream(stream), stream)
+			summary := v.addMeasurements(v.State.SummarizeStream(stream), stream)
+			for _, input := range [...]*api.InputStatus{summary.InputStatus, summary.BackupInputStatus} {
+				if input != nil {
+					input.TransportStream = nil
+				}
+			}
+			return summary
 		}
 	}
 	return v.iterateDocuments(filter, describeStream)

@@ -103,6 +103,8 @@ func (v View) judgeInputs(stream *state.Stream) *streamVerdict {
 	}
 	if result.source.Flow == verdict.Flowing {
 		v.addSourceFault(result)
+	} else if result.source.Flow == verdict.Stopped && result.source.status.OfferedBps > 0 {
+		result.source.Fault = api.CauseInputLost
 	}
 	ideal := verdict.Gateway{Flow: result.source.Flow, IsSettling: result.isSettling(v.now)}
 	if ideal.Flow != verdict.Flowing && ideal.Flow != verdict.Unmeasured {
@@ -175,7 +177,8 @@ func (v View) addSourceFault(s *streamVerdict) {
 		}
 	}
 	isMerging := s.stream.Spec.SourceMode == api.SourceModeMerge && !slices.ContainsFunc(s.inputs, func(input inputMeasurement) bool { return input.Flow != verdict.Flowing })
-	if source.status.Health == api.InputHealthDegraded && len(s.inputs) > 1 && !isMerging {
+	// A defect that the input had as a standby has reached no receiver.
+	if source.status.Health == api.InputHealthDegraded && source.status.HealthCause != api.CauseInputDefect && len(s.inputs) > 1 && !isMerging {
 		source.Fault, source.detail = source.status.HealthCause, source.status.HealthDetail
 	}
 }

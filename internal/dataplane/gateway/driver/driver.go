@@ -196,6 +196,20 @@ type RefusableOutput interface {
 	TakeRefusedCount() uint64
 }
 
+// SRTEndpoint is an Input or an Output that has SRT connections.
+type SRTEndpoint interface {
+	// ListConnections returns a new slice, in order of the peers' addresses.
+	ListConnections() []api.SRTConnection
+}
+
+// ListSRTConnections returns nil unless handle is an SRTEndpoint.
+func ListSRTConnections(handle any) []api.SRTConnection {
+	if connected, isSRT := handle.(SRTEndpoint); isSRT {
+		return connected.ListConnections()
+	}
+	return nil
+}
+
 // Event is a break in a stream's sequence of messages.
 type Event uint8
 

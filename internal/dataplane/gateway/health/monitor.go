@@ -1,4 +1,4 @@
-// Package health scores an input by its programme, its errors and its pauses. Selection, status
+// Package health scores an input by its programme, its defects, its errors and its pauses. Selection, status
 // and history all read that one score. It does no I/O and reads no clock.
 package health
 
@@ -9,7 +9,9 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/inspection"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/rtp"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/mpegts"
 )
 
 const (
@@ -17,9 +19,11 @@ const (
 	LossTimeout = time.Second
 	// qualificationTime is how long an input needs a signal before a stream changes to it, so an intermittent one never wins.
 	qualificationTime = time.Second
-	// An input is degraded by one abnormal pause, or by degradedSecondCount errored seconds, within degradeWindow.
-	degradeWindow       = 5 * time.Second
-	degradedSecondCount = 3
+	// An input is degraded by a defect, an abnormal pause or degradedIntervalCount errored intervals within degradeWindow.
+	degradeWindow         = 5 * time.Second
+	degradedIntervalCount = 3
+	// errorInterval lets errors that persist cause a switch within 1 s, and a single burst of them none.
+	errorInterval = 400 * time.Millisecond
 )
 
 // Score orders the inputs of a stream, like signal fail and signal degrade in protection switching.
@@ -28,6 +32,8 @@ type Score uint8
 // Scores.
 const (
 	ScoreFailed Score = iota
+	// ScoreDoublyDegraded has a defect, and also errors or pauses. Those still decide between two inputs with the same defect.
+	ScoreDoublyDegraded
 	ScoreDegraded
 	ScoreGood
 )
@@ -44,20 +50,34 @@ type Monitor struct {
 	// abnormalPause is the latest pause above the limit. It ended at abnormalPauseAt.
 	abnormalPause   time.Duration
 	abnormalPauseAt monotime.Time
-	// erroredSeconds holds the last error of each of the latest errored seconds, newest first.
-	erroredSeconds [degradedSecondCount]monotime.Time
+	// erroredIntervals holds the last error of each of the latest errored intervals, newest first.
+	erroredIntervals [degradedIntervalCount]monotime.Time
+	// latestError and defect describe the latest of each. defectAt is the latest arrival during a defect.
+	latestError, defect description
+	defectAt            monotime.Time
+	// RequiresRTP is set while the stream can use only RTP packets. Any other message is then no programme.
+	RequiresRTP bool
+	// lacksRTP tells that the latest message was no programme for that reason.
+	lacksRTP bool
 }
 
 // Record inspects the input's next message. Arrivals must not decrease.
-func (m *Monitor) Record(arrival monotime.Time, message []byte) inspection.Result {
+func (m *Monitor) Record(arrival monotime.Time, message []byte) mpegts.Result {
 	if !isWithin(arrival, m.messageAt, LossTimeout) {
-		m.inspector.AllowFormatChange()
+		m.AllowFormatChange()
 	}
 	m.messageAt = arrival
-	result := m.inspector.Inspect(message)
+	result := m.inspector.Inspect(arrival, message)
 	if result.Errors != (api.InputErrorCounts{}) {
+		m.latestError.setFinding(result.Error)
 		m.recordError()
 	}
+	if condition := m.inspector.GetCondition(); condition.HasDefect() {
+		m.defect.setFinding(condition.Defect)
+		m.defectAt = arrival
+	}
+	m.lacksRTP = m.RequiresRTP && result.HasProgramme && !rtp.ParseID(message).IsValid
+	result.HasProgramme = result.HasProgramme && !m.lacksRTP
 	if result.HasProgramme {
 		m.recordProgramme(arrival)
 	}
@@ -65,20 +85,21 @@ func (m *Monitor) Record(arrival monotime.Time, message []byte) inspection.Resul
 }
 
 // AllowFormatChange declares that the next message may be from an encoder with another format.
+// The latest defect still counts, because the checks need that long to find it again.
 func (m *Monitor) AllowFormatChange() { m.inspector.AllowFormatChange() }
 
 // RecordLoss notes that the input has lost messages since the latest Record.
 func (m *Monitor) RecordLoss() {
 	m.inspector.Restart()
+	m.latestError = description{text: "lost messages"}
 	m.recordError()
 }
 
 func (m *Monitor) recordError() {
-	const second = monotime.Time(time.Second)
-	if m.messageAt/second != m.erroredSeconds[0]/second {
-		copy(m.erroredSeconds[1:], m.erroredSeconds[:])
+	if m.messageAt.Truncate(errorInterval) != m.erroredIntervals[0].Truncate(errorInterval) {
+		copy(m.erroredIntervals[1:], m.erroredIntervals[:])
 	}
-	m.erroredSeconds[0] = m.messageAt
+	m.erroredIntervals[0] = m.messageAt
 }
 
 func (m *Monitor) recordProgramme(arrival monotime.Time) {
@@ -103,19 +124,23 @@ func (m *Monitor) GetPauseLimit() time.Duration { return cmp.Or(m.pauses.pauseLi
 // that is not in use needs a margin on each limit, so a fault that both inputs share causes no switch.
 func (m *Monitor) GetScore(now monotime.Time, isInUse bool) Score {
 	// A switch away from a fault that has ended would only add a discontinuity.
-	timeout, maxFaultAge, erroredSecondCount := m.pauses.getSignalTimeout(), time.Second, degradedSecondCount
+	timeout, maxFaultAge, erroredCount := m.pauses.getSignalTimeout(), time.Second, degradedIntervalCount
 	if !isInUse {
-		timeout, maxFaultAge, erroredSecondCount = timeout/2, degradeWindow, erroredSecondCount-1
+		timeout, maxFaultAge, erroredCount = timeout/2, degradeWindow, erroredCount-1
 	}
-	switch {
-	case !isWithin(now, m.programmeAt, timeout), !isInUse && now.Sub(m.signalStartedAt) < qualificationTime:
+	if !isWithin(now, m.programmeAt, timeout) || (!isInUse && now.Sub(m.signalStartedAt) < qualificationTime) {
 		return ScoreFailed
-	case isWithin(now, m.erroredSeconds[0], maxFaultAge) && isWithin(now, m.erroredSeconds[erroredSecondCount-1], degradeWindow):
-		return ScoreDegraded
-	case isWithin(now, m.abnormalPauseAt, maxFaultAge), !isInUse && !isWithin(now, m.programmeAt, m.GetPauseLimit()/2):
-		return ScoreDegraded
 	}
-	return ScoreGood
+	hasErrors := isWithin(now, m.erroredIntervals[0], maxFaultAge) && isWithin(now, m.erroredIntervals[erroredCount-1], degradeWindow)
+	hasPauses := isWithin(now, m.abnormalPauseAt, maxFaultAge) || (!isInUse && !isWithin(now, m.programmeAt, m.GetPauseLimit()/2))
+	score := ScoreGood
+	if hasErrors || hasPauses {
+		score--
+	}
+	if isWithin(now, m.defectAt, maxFaultAge) || (!isInUse && m.inspector.GetCondition().IsSuspect) {
+		score--
+	}
+	return score
 }
 
 // HasOnlyPadding reports whether the input's messages have lacked a programme for an unusual time.
@@ -130,14 +155,18 @@ func (m *Monitor) FillStatus(now monotime.Time, status *api.InputStatus) {
 	case !isWithin(now, m.programmeAt, LossTimeout):
 		status.State, status.Health, status.HealthCause = api.EndpointLost, api.InputHealthLost, api.CauseInputLost
 		if status.HealthDetail = "the encoder sends nothing"; isWithin(now, m.messageAt, LossTimeout) {
-			status.HealthDetail = "the encoder sends no programme, only padding, tables or damaged packets"
+			status.HealthDetail = m.DescribePadding()
 		}
+	case isWithin(now, m.defectAt, degradeWindow):
+		status.Health = api.InputHealthDegraded
+		status.HealthCause = api.CauseInputDefect
+		status.HealthDetail = m.defect.getText()
 	case isWithin(now, m.abnormalPauseAt, degradeWindow):
 		status.Health, status.HealthCause = api.InputHealthDegraded, api.CauseInputLost
 		status.HealthDetail = fmt.Sprintf("the programme paused for %d ms", m.abnormalPause.Milliseconds())
-	case isWithin(now, m.erroredSeconds[degradedSecondCount-1], degradeWindow):
+	case isWithin(now, m.erroredIntervals[degradedIntervalCount-1], degradeWindow):
 		status.Health, status.HealthCause = api.InputHealthDegraded, api.CauseInputErrors
-		status.HealthDetail = fmt.Sprintf("errors or lost messages in at least %d of the last %.0f seconds", degradedSecondCount, degradeWindow.Seconds())
+		status.HealthDetail = "repeated errors, most recently " + m.DescribeError()
 	default:
 		status.Health = api.InputHealthGood
 	}

@@ -114,6 +114,9 @@ func (c *contribution) HandleMessage(now monotime.Time, ingest framing.Timestamp
 		c = &next.contribution
 	}
 	c.health.Record(now, message)
+	if local := c.merge.selector.local; local.health.GetScore(now, true) == health.ScoreFailed {
+		local.recordDefect(&c.health, now) // The backup source cannot tell that the receivers depend on its input.
+	}
 	c.received.Add(&c.merge.selector.pipeline.Info, rtp.Origin{InputIndex: backupIndex, Arrival: now, Delay: c.computeDelay(now, ingest)}, message)
 }
 

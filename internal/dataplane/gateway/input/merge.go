@@ -38,7 +38,7 @@ type mergePoint struct {
 	merger       *rtp.Merger
 	contribution contribution
 	inputs       [rtp.InputCount]mergeInput
-	// ignored has the packets of an input without a programme.
+	// ignored has the packets of an input without a programme, or with a defect.
 	ignored rtp.CopyCounter
 
 	// safe is the latest packet that needs no replay, as of safeAt. history holds the later ones.
@@ -121,7 +121,8 @@ func (m *mergePoint) acceptPacket(now monotime.Time, origin rtp.Origin, packet [
 		return false
 	}
 	// Padding may have the sequence numbers of the other input's programme. It belongs to the flow if both inputs have it.
-	isIgnored := m.getHealth(origin.InputIndex).HasOnlyPadding() && m.getHealth(1-origin.InputIndex).GetScore(now, true) != health.ScoreFailed
+	own, other := m.getHealth(origin.InputIndex), m.getHealth(1-origin.InputIndex)
+	isIgnored := (own.HasOnlyPadding() && other.GetScore(now, true) != health.ScoreFailed) || (own.HasEncoderDefect() && other.IsIntact(now))
 	if isIgnored && !m.ignored.MatchPacket(now, rtp.Packet{Origin: origin, Data: packet}) {
 		return true
 	}

@@ -3,6 +3,7 @@ package input
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -17,6 +18,9 @@ import (
 
 // waitToRestoreTime is how long the source of a merged stream stays the standby after it has lost the lease.
 const waitToRestoreTime = 3 * time.Second
+
+// rankDoublyDegraded is the rank of an input with health.ScoreDoublyDegraded.
+const rankDoublyDegraded = pipeline.RankImpaired - 1
 
 // selector combines the two inputs of a stream that has a backup input.
 //
@@ -177,6 +181,8 @@ func (s *selector) rankInput(now monotime.Time, input *Source) lease.Rank {
 		return pipeline.RankPreferred
 	case score == health.ScoreGood, isInUse && s.isForced:
 		return pipeline.RankReady
+	case score == health.ScoreDoublyDegraded:
+		return rankDoublyDegraded
 	}
 	return pipeline.RankImpaired
 }
@@ -261,8 +267,13 @@ func (s *selector) recordSwitch(now monotime.Time, input *Source) {
 	switch {
 	case s.entry.Revision != s.followedRevision && s.entry.SelectsBackup == (to == api.InputBackup):
 		reason = "an operator selected it"
-	case s.lease == nil && s.rankInput(now, s.selected) == pipeline.RankImpaired, s.lease != nil && s.lease.GetPartnerClaim().Rank == pipeline.RankImpaired:
+	case s.lease == nil && s.selected.health.HasDefect():
+		defect, _ := s.selected.health.DescribeDefect()
+		reason = "the " + string(from) + " input had " + defect
+	case s.lease == nil && s.rankInput(now, s.selected) > pipeline.RankUnready:
 		reason = "the " + string(from) + " input had errors or pauses"
+	case s.lease != nil && slices.Contains([]lease.Rank{pipeline.RankImpaired, rankDoublyDegraded}, s.lease.GetPartnerClaim().Rank):
+		reason = "the " + string(from) + " input had a defect, errors or pauses"
 	case s.lease == nil, s.lease.GetPartnerClaim().Rank == pipeline.RankUnready:
 	case s.merge != nil && to == api.InputPrimary:
 		reason = "the source gateway has returned"

@@ -7,6 +7,8 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/health"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/pipeline"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/recording"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -45,7 +47,21 @@ func (s *Source) measure(now monotime.Time) api.InputStatus {
 	status.LastFinish = s.transmission.lastFinish
 	s.Recorder.FillStatus(now, &status)
 	s.reportExcess(now, &status)
+	status.TransportStream = s.SampleTransportStream(now)
+	if connections := s.ListSRTConnections(); len(connections) > 0 {
+		status.SRTConnection = &connections[0]
+	}
 	return status
+}
+
+// SampleTransportStream returns api.InputStatus.TransportStream.
+func (s *Source) SampleTransportStream(now monotime.Time) *api.TransportStream {
+	return s.health.SampleTransportStream(now)
+}
+
+// ListSRTConnections returns at most one connection.
+func (s *Source) ListSRTConnections() []api.SRTConnection {
+	return driver.ListSRTConnections(s.Input.Handle)
 }
 
 // reportExcess warns of a sender above its rate, if possible before its bucket is empty.
@@ -87,14 +103,39 @@ func (s *Source) GetRole() string {
 
 func (s *Source) recordMessage(arrival monotime.Time, message []byte) {
 	pauseLimit := s.health.GetPauseLimit()
+	s.health.RequiresRTP = s.pipeline.findMergePoint() != nil
 	result := s.health.Record(arrival, message)
 	if result.HasProgramme {
 		s.Recorder.RecordMessage(arrival, pauseLimit)
+		s.recordDefect(&s.health, arrival)
+	} else if s.Recorder.AssessPadding(arrival, pauseLimit) {
+		s.Recorder.RecordPadding(arrival, s.health.DescribePadding(), s.isCovered(&s.health, arrival))
 	}
 	if errors := result.Errors; errors != (api.InputErrorCounts{}) {
 		s.Recorder.errors.Add(errors)
-		s.Recorder.RecordErrors(errors)
+		s.Recorder.RecordErrors(errors, s.health.DescribeError())
 	}
+}
+
+// recordDefect takes the monitor of s, or that of the remote input which s is merged with.
+func (s *Source) recordDefect(monitor *health.Monitor, arrival monotime.Time) {
+	if monitor.HasDefect() {
+		detail, since := monitor.DescribeDefect()
+		s.Recorder.RecordDefect(since, arrival, detail, s.isCovered(monitor, arrival))
+	}
+}
+
+// isCovered reports whether the receivers get another input's programme in place of the one that monitor follows.
+func (s *Source) isCovered(monitor *health.Monitor, now monotime.Time) bool {
+	merge := s.pipeline.findMergePoint()
+	if merge == nil || merge.merger == nil {
+		return s.pipeline.selector != nil && !s.pipeline.selector.isInUse(s)
+	}
+	other := merge.getHealth(primaryIndex)
+	if other == monitor {
+		other = merge.getHealth(backupIndex)
+	}
+	return other.IsIntact(now)
 }
 
 func (s *Source) sample(now monotime.Time) {

@@ -1,11 +1,12 @@
-// Package inspection counts the MPEG-TS and RTP errors in an input, so that a fault upstream of the
-// gateway can be told from one in the network, and tells a programme from padding. It detects both
-// formats by itself, and finds no error in any other payload. It does no I/O and reads no clock.
+// Package inspection counts the RTP errors in an input and passes its payload to package mpegts, so that a fault
+// upstream of the gateway can be told from one in the network. It detects RTP by itself, does no I/O and reads no clock.
 package inspection
 
 import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/rtp"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/mpegts"
 )
 
 // An input is RTP after rtpDetectionCount packets that each follow the previous one within maxDetectionDistance.
@@ -13,14 +14,6 @@ const (
 	rtpDetectionCount    = 8
 	maxDetectionDistance = 100
 )
-
-// Result describes one message.
-type Result struct {
-	// HasProgramme is false for FEC and RTCP, and for MPEG-TS with only null packets, tables,
-	// clock references and damaged packets. Any other format counts as a programme.
-	HasProgramme bool
-	Errors       api.InputErrorCounts
-}
 
 // Inspector checks the messages of one input. The zero value is ready to use.
 type Inspector struct {
@@ -32,7 +25,7 @@ type Inspector struct {
 	sequenceErrorCount uint64
 
 	isRestarting, mayChangeFormat bool
-	transport                     transportChecker
+	transport                     mpegts.Checker
 	classifier                    rtp.Classifier
 }
 
@@ -42,33 +35,48 @@ func (i *Inspector) Restart() { i.isRestarting = true }
 // AllowFormatChange declares that the next message may be the first of a sender with another format.
 func (i *Inspector) AllowFormatChange() { i.mayChangeFormat = true }
 
-// Inspect checks the input's next message.
-func (i *Inspector) Inspect(message []byte) Result {
+// Inspect checks the input's next message. FEC and RTCP are no programme.
+func (i *Inspector) Inspect(arrival monotime.Time, message []byte) (result mpegts.Result) {
 	class := i.classifier.Classify(message)
 	if i.isRTP && class.Kind == rtp.KindAuxiliary {
-		return Result{}
+		return result
 	}
 	if class.Kind != rtp.KindAuxiliary {
 		i.checkSequence(class.ID)
 	}
 	if i.isRTP {
 		if class.Kind == rtp.KindOther {
-			return Result{HasProgramme: true}
+			return mpegts.Result{HasProgramme: true}
 		}
 		message = rtp.ParsePayload(message)
 	}
 	if i.isRestarting {
-		i.transport.restart()
+		i.transport.Restart()
 	}
-	result := i.transport.check(message)
+	if i.mayChangeFormat {
+		i.transport.ForgetTables()
+	}
+	i.transport.Check(arrival, message, &result)
 	if i.mayChangeFormat && result.Errors.SyncErrorCount > 0 {
-		i.transport = transportChecker{}
-		result = i.transport.check(message)
+		i.transport = mpegts.Checker{}
+		result = mpegts.Result{}
+		i.transport.Check(arrival, message, &result)
 	}
-	if i.isRestarting, i.mayChangeFormat = false, false; i.isRTP {
-		result.Errors.SequenceErrorCount, i.sequenceErrorCount = i.sequenceErrorCount, 0
+	i.isRestarting = false
+	i.mayChangeFormat = false
+	if i.isRTP {
+		result.Errors.SequenceErrorCount = i.sequenceErrorCount
+		i.sequenceErrorCount = 0
 	}
 	return result
+}
+
+// GetCondition returns the result of mpegts.Checker.GetCondition.
+func (i *Inspector) GetCondition() *mpegts.Condition { return i.transport.GetCondition() }
+
+// SampleStatus returns the result of mpegts.Checker.SampleStatus.
+func (i *Inspector) SampleStatus(now monotime.Time) *api.TransportStream {
+	return i.transport.SampleStatus(now)
 }
 
 // checkSequence counts a sequence error, and updates whether the input is RTP.
@@ -85,6 +93,6 @@ func (i *Inspector) checkSequence(id rtp.ID) {
 		i.latestID = id
 	}
 	if isRTP := i.rtpVoteCount == rtpDetectionCount || (i.isRTP && i.rtpVoteCount > 0); isRTP != i.isRTP {
-		i.isRTP, i.transport = isRTP, transportChecker{}
+		i.isRTP, i.transport = isRTP, mpegts.Checker{}
 	}
 }

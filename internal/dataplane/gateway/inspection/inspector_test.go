@@ -6,9 +6,24 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/mpegts"
+	"github.com/palomar-broadcast/treecast/internal/mpegts/mpegtstest"
 )
+
+// The layout of a transport stream packet.
+const (
+	packetSize, syncByte                   = mpegts.PacketSize, 0x47
+	transportErrorBit, unitStartBit        = 0x80, 0x40
+	adaptationBit, payloadBit, counterMask = 0x20, 0x10, 0x0f
+	discontinuityBit                       = 0x80
+	nullPID, programMapTableID             = 0x1fff, 0x02
+)
+
+type transportPacket [packetSize]byte
 
 // buildTransportStream returns packetCount packets of three PIDs, with a null packet after each three.
 func buildTransportStream(packetCount int) (stream []byte) {
@@ -72,9 +87,9 @@ func TestOnlyElementaryStreamsAreAProgramme(t *testing.T) {
 		messages := slices.Repeat([][]byte{bytes.Repeat(test.packet[:], 7)}, 20)
 		for _, variant := range [][][]byte{messages, addRTPHeaders(slices.Clone(messages))} {
 			var inspector Inspector
-			var result Result
+			var result mpegts.Result
 			for _, message := range variant {
-				result = inspector.Inspect(message)
+				result = inspector.Inspect(1, message)
 			}
 			if result.HasProgramme != test.hasProgramme {
 				t.Errorf("%s in messages of %d bytes: HasProgramme is %v", name, len(variant[0]), result.HasProgramme)
@@ -134,7 +149,7 @@ func TestInspectorCountsExactlyTheErrors(t *testing.T) {
 		var inspector Inspector
 		var actual api.InputErrorCounts
 		for _, message := range test.messages {
-			actual.Add(inspector.Inspect(message).Errors)
+			actual.Add(inspector.Inspect(1, message).Errors)
 		}
 		if actual != test.expected {
 			t.Errorf("%s: got %+v, expected %+v", name, actual, test.expected)
@@ -148,16 +163,23 @@ func FuzzInspect(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, firstByte byte, payload []byte) {
 		var inspector Inspector
 		for _, message := range messages {
-			inspector.Inspect(message)
+			inspector.Inspect(1, message)
 		}
-		inspector.Inspect(slices.Concat([]byte{firstByte}, messages[0][1:12], payload))
+		inspector.Inspect(1, slices.Concat([]byte{firstByte}, messages[0][1:12], payload))
 	})
 }
 
 func BenchmarkInspect(b *testing.B) {
-	var inspector Inspector
-	messages := slices.Collect(slices.Chunk(buildTransportStream(7*64), 1316))
-	for index := 0; b.Loop(); index++ {
-		inspector.Inspect(messages[index%64])
+	television := mpegtstest.Schedule(mpegtstest.Encode(b, mpegtstest.Television+"-t 2 -vf noise=alls=90:allf=t -s 640x360 -b:v 8M -muxrate 10M"))
+	for name, messages := range map[string][]mpegtstest.Message{"television": television[:1024], "other data": {{Data: make([]byte, 1316)}}} {
+		b.Run(name, func(b *testing.B) {
+			var inspector Inspector
+			for index := 0; b.Loop(); index++ {
+				if index&1023 == 0 {
+					inspector.Restart()
+				}
+				inspector.Inspect(monotime.Time(index+1)*monotime.Time(time.Millisecond), messages[index&(len(messages)-1)].Data)
+			}
+		})
 	}
 }

@@ -45,7 +45,9 @@ func (r *Receiver) Measure(now monotime.Time) api.ReceiverStatus {
 			outputStatus.DropCount += r.playout.Counters().DropCount
 		}
 		// Every receiver has a native output. It is listed only when it has been used.
-		if !output.isIdle() && outputStatus != (api.OutputStatus{URL: endpoint.SchemeNative}) {
+		isUsed := outputStatus.ConnectionCount > 0 || outputStatus.DropCount > 0 || outputStatus.Error != "" || outputStatus.IsStandby || outputStatus.TakenBy != ""
+		if !output.isIdle() && (isUsed || outputStatus.URL != endpoint.SchemeNative) {
+			outputStatus.SRTConnections = driver.ListSRTConnections(output.Handle)
 			status.Outputs = append(status.Outputs, outputStatus)
 		}
 	}

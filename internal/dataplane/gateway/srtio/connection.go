@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/datarhei/gosrt/packet"
 
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/srtio/proxy"
 )
@@ -32,6 +35,28 @@ type connection struct {
 	close context.CancelCauseFunc
 
 	readCount atomic.Uint64
+	// summary is guarded by summaryMutex. The event loop reads it, and must not wait for gosrt's locks.
+	summaryMutex sync.Mutex
+	summary      api.SRTConnection
+}
+
+// setSummary takes the counts of the direction in which the connection carries the stream.
+func (c *connection) setSummary(peer string, statistics *proxy.Statistics, retransmissionCount, dropCount uint64) {
+	c.summaryMutex.Lock()
+	defer c.summaryMutex.Unlock()
+	c.summary = api.SRTConnection{
+		Peer: peer, RoundTripMs: math.Round(10*statistics.Instantaneous.MsRTT) / 10, RetransmissionCount: retransmissionCount, DropCount: dropCount,
+	}
+}
+
+// appendSummary appends nothing before the first setSummary.
+func (c *connection) appendSummary(summaries []api.SRTConnection) []api.SRTConnection {
+	c.summaryMutex.Lock()
+	defer c.summaryMutex.Unlock()
+	if c.summary.Peer == "" {
+		return summaries
+	}
+	return append(summaries, c.summary)
 }
 
 func newConnection(socket *proxy.Conn, idleTimeout time.Duration) *connection {

@@ -21,7 +21,7 @@ const (
 	bufferLimitFactor = 4
 )
 
-// input implements driver.AsyncInput and driver.BufferingInput.
+// input implements driver.AsyncInput, driver.BufferingInput and driver.SRTEndpoint.
 type input struct {
 	service service
 	inbox   *handoff.Inbox
@@ -70,6 +70,7 @@ func (i *input) servePeer(ctx context.Context, peer string, connect func() (*con
 	var dataPacketCount uint64
 	var releasedBy monotime.Time
 	go connected.monitor(func(statistics *proxy.Statistics) error {
+		connected.setSummary(peer, statistics, statistics.Accumulated.PktRecvRetrans, statistics.Accumulated.PktRecvDrop)
 		now, latency := monotime.Now(), getReceiveLatency(statistics)
 		if statistics.DataPacketCount > dataPacketCount {
 			dataPacketCount, releasedBy = statistics.DataPacketCount, now.Add(latency)
@@ -116,6 +117,13 @@ func (i *input) FillStatus(status *api.InputStatus) {
 	if status.Sender == "" {
 		status.Warning = i.service.getProblem()
 	}
+}
+
+func (i *input) ListConnections() []api.SRTConnection {
+	if connected := i.current.Load(); connected != nil {
+		return connected.appendSummary(nil)
+	}
+	return nil
 }
 
 func (i *input) CountBuffered() (messageCount uint64) {

@@ -35,7 +35,7 @@ type peerFailure struct {
 	at    monotime.Time
 }
 
-// output implements gateway.QueueingOutput and gateway.LingeringOutput.
+// output implements driver.QueueingOutput, driver.LingeringOutput and driver.SRTEndpoint.
 type output struct {
 	handoff.Outbox
 	service   service
@@ -45,7 +45,7 @@ type output struct {
 	// acknowledge, and the messages of a caller that has no connection.
 	dropCount atomic.Uint64
 	failure   atomic.Pointer[peerFailure]
-	// trackers has a *sendTracker as the key for each connected peer.
+	// trackers maps a *sendTracker to the *connection of each connected peer.
 	trackers sync.Map
 }
 
@@ -56,7 +56,7 @@ func (o *output) Write(now monotime.Time, message []byte) {
 	o.Outbox.Write(now, message)
 }
 
-func (o *output) servePeer(_ context.Context, _ string, connect func() (*connection, error)) error {
+func (o *output) servePeer(_ context.Context, peer string, connect func() (*connection, error)) error {
 	o.peerCount.Add(1)
 	defer o.peerCount.Add(-1)
 	subscriber, err := o.Subscribe()
@@ -74,6 +74,7 @@ func (o *output) servePeer(_ context.Context, _ string, connect func() (*connect
 	group.Go(func() { _ = connected.readPackets(func(packet.Packet) error { return nil }) })
 	group.Go(func() {
 		connected.monitor(func(statistics *proxy.Statistics) error {
+			connected.setSummary(peer, statistics, statistics.Accumulated.PktRetrans, statistics.Accumulated.PktSendDrop)
 			o.dropCount.Add(statistics.Accumulated.PktSendDrop - countedDrops)
 			countedDrops = statistics.Accumulated.PktSendDrop
 			lostCount, err := stall.checkProgress(statistics)
@@ -100,7 +101,7 @@ func (o *output) servePeer(_ context.Context, _ string, connect func() (*connect
 func (o *output) sendMessages(connected *connection, subscriber *handoff.Subscriber) error {
 	var lastSendTime time.Time
 	tracker := &sendTracker{socket: connected.socket, subscriber: subscriber}
-	o.trackers.Store(tracker, nil)
+	o.trackers.Store(tracker, connected)
 	defer o.trackers.Delete(tracker)
 	writer := connected.socket.NewWriter()
 	for {
@@ -165,6 +166,16 @@ func (o *output) GetLingerTime() (latency time.Duration) {
 		}
 	}
 	return latency
+}
+
+func (o *output) ListConnections() (summaries []api.SRTConnection) {
+	for _, value := range o.trackers.Range {
+		if connected, isConnection := value.(*connection); isConnection {
+			summaries = connected.appendSummary(summaries)
+		}
+	}
+	slices.SortFunc(summaries, func(a, b api.SRTConnection) int { return cmp.Compare(a.Peer, b.Peer) })
+	return summaries
 }
 
 func (o *output) FillStatus(status *api.OutputStatus) {
