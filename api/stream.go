@@ -178,6 +178,8 @@ type Stream struct {
 	PreemptedStreams []string `json:"preempted_streams,omitempty"`
 	// TakenFrom lists the streams whose output addresses this one takes. Only the answer to a request with QueryTakeOutputs has it.
 	TakenFrom []string `json:"taken_from,omitempty"`
+	// TakenSites lists the sites at which the stream has a take that is booked, lasts or has just ended. They need not be Receivers.
+	TakenSites []string `json:"taken_sites,omitempty"`
 	// Selection identifies PreemptedStreams and TakenFrom, in the answers that can have them. See QuerySelection.
 	Selection string `json:"selection,omitempty"`
 	// ExposedFailures lists the nodes, links and risk groups whose failure would now cut off a receiver, or interrupt it

@@ -92,6 +92,42 @@ func (r *recipe) measureDelay(inputPort, outputPort string) time.Duration {
 	return delays[len(delays)/2]
 }
 
+func TestRecipeForRegionalSwitching(t *testing.T) {
+	r := startRecipe(t, "Regional switching")
+	decoders := map[string]*taggedDecoder{}
+	for site, port := range map[string]string{"bos": "6001", "bwi": "6002", "hou": "6003"} {
+		socket := must.Get(new(net.ListenConfig).ListenPacket(t.Context(), "udp", r.addresses["127.0.0.1:"+port]))
+		decoders[site] = startTaggedDecoder(t, socket.(*net.UDPConn))
+	}
+	expectRuns := func(bos, bwi string) {
+		t.Helper()
+		for site, expected := range map[string]string{"bos": bos, "bwi": bwi, "hou": "N"} {
+			decoders[site].expectRuns(t, "output of "+site, expected)
+		}
+	}
+	r.runNextBlock()
+	startTaggedEncoderAt(t, 'N', r.addresses["127.0.0.1:5001"])
+	startTaggedEncoderAt(t, 'G', r.addresses["127.0.0.1:5002"])
+	expectRuns("N", "N")
+	if _, err := r.Client.UpdateStream(t.Context(), "game", api.StreamPatch{AddReceivers: []string{"bos"}}); !api.IsProblem(err, api.ProblemRefused) {
+		t.Fatalf("a second feed for bos returned %v, expected a refusal", err)
+	}
+	output := r.runNextBlock()
+	if !regexp.MustCompile(`(?s)pause for up to \d+ ms.*bos +\S+ +network +game.*hou +\S+ +network +network`).MatchString(output) {
+		t.Errorf("expected the pause, the game at bos and the network feed at hou:\n%s", output)
+	}
+	expectRuns("NG", "NG")
+	r.runNextBlock()
+	expectRuns("NG", "NGN")
+	r.runNextBlock()
+	expectRuns("NGN", "NGN")
+	if alarms := must.Get(r.Client.ListAlarms(t.Context())); slices.ContainsFunc(alarms, func(alarm api.Alarm) bool { return alarm.Stream == "network" }) {
+		t.Errorf("the alarms are %+v, expected none for the network feed", alarms)
+	}
+	r.runNextBlock()
+	expectRuns("NGNGN", "NGNGN")
+}
+
 func TestRecipeForRemoteProduction(t *testing.T) {
 	const tolerance = 20 * time.Millisecond // The paths differ by 40 ms.
 	r := startRecipe(t, "Remote production with aligned feeds")

@@ -21,7 +21,10 @@ import (
 
 // startTaggedEncoder sends 1.5 Mbit/s to a free address, and returns its URL. Each message starts with tag and its index.
 func startTaggedEncoder(t *testing.T, tag byte) string {
-	address := harness.FindFreeUDPAddress(t)
+	return startTaggedEncoderAt(t, tag, harness.FindFreeUDPAddress(t))
+}
+
+func startTaggedEncoderAt(t *testing.T, tag byte, address string) string {
 	connection := must.Get(new(net.Dialer).DialContext(t.Context(), "udp", address))
 	go func() {
 		defer connection.Close()

@@ -13,7 +13,12 @@ type OutputInterval struct {
 	TakenAt Mark `json:"taken_at,omitempty" cbor:"3,keyasint,omitempty"`
 	// Move is set from the first change of the output's key within a pair, from ClusterVersion4.
 	Move OutputMove `json:"move,omitzero" cbor:"4,keyasint,omitzero"`
+	// Subrank orders the intervals with one TakeRank. A gateway sets it to the number of the stream to which a Take lends the output.
+	Subrank uint32 `json:"subrank,omitempty" cbor:"5,keyasint,omitempty"`
 }
+
+// GetRank returns TakeRank in the upper half and Subrank in the lower.
+func (i OutputInterval) GetRank() uint64 { return i.TakeRank<<32 | uint64(i.Subrank) }
 
 // OutputMove is the latest change of the gateways that may send an output. Such an output has a lease of its own.
 type OutputMove struct {

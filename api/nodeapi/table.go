@@ -92,6 +92,12 @@ type Stream struct {
 	IsScheduled bool `json:"-"`
 	// IsBookedEnd is set by the node if it has set IsDeleted itself, at EndAt.
 	IsBookedEnd bool `json:"-"`
+	// YieldsTo is set by a gateway during a Take. It stops receiving this stream once the one with that
+	// number arrives, whose YieldingStreams lists this one.
+	YieldsTo        uint32   `json:"-"`
+	YieldingStreams []uint32 `json:"-"`
+	// IsIdle is set by a gateway in place of an Output that is on demand, while no Take needs it. The gateway then does not subscribe.
+	IsIdle bool `json:"-"`
 }
 
 // HasNeighbor reports whether peer is a parent or a child of the node in any generation.
@@ -150,4 +156,10 @@ type Output struct {
 	Intervals map[string]OutputInterval `json:"intervals,omitempty" cbor:"8,keyasint,omitempty"`
 	// PartnerURLs are the outputs with an OutputMove that only the site's other gateway may send. This one sends them until that has the lease.
 	PartnerURLs []string `json:"partner_urls,omitempty" cbor:"10,keyasint,omitempty"`
+	// Takes is in order of time, and its elements do not overlap.
+	Takes []Take `json:"takes,omitempty" cbor:"11,keyasint,omitempty"`
+	// IsOnDemand is set if the site receives the stream only during the Takes that name it.
+	IsOnDemand bool `json:"on_demand,omitempty" cbor:"12,keyasint,omitempty"`
+	// TakeLatency replaces Latency during those.
+	TakeLatency time.Duration `json:"take_latency_ns,omitempty" cbor:"13,keyasint,omitempty"`
 }

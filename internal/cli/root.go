@@ -79,6 +79,7 @@ func newRootCommand() *cobra.Command {
 	})
 	addHelpSection(root, "Operate a cluster:", []*cobra.Command{
 		newStreamCommand(),
+		newOutputCommand(),
 		newLinkCommand(),
 		newNodeCommand(),
 		newTopologyCommand(),

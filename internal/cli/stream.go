@@ -16,7 +16,7 @@ import (
 func newStreamCommand() *cobra.Command {
 	return newParentCommand("stream", "Create, inspect, change and delete streams",
 		newStreamCreateCommand(), newStreamListCommand(), newStreamShowCommand(), newStreamReportCommand(), newStreamUpdateCommand(), newStreamSwitchCommand(),
-		newStreamSuspendCommand(), newStreamResumeCommand(), newStreamDeleteCommand(),
+		newStreamSuspendCommand(), newStreamResumeCommand(), newStreamTakeCommand(), newStreamReleaseCommand(), newStreamDeleteCommand(),
 		newStreamExportCommand(), newStreamDiffCommand(), newStreamApplyCommand())
 }
 

@@ -68,6 +68,7 @@ func addBookingFields(table textTable, stream api.Stream) {
 	addField("Pre-empted from:", formatLocalTime(stream.PreemptAt, timeLayout))
 	addField("Pre-empts:", strings.Join(stream.PreemptedStreams, ", "))
 	addField("Takes outputs from:", strings.Join(stream.TakenFrom, ", "))
+	addField("Takes sites:", formatIDList(stream.TakenSites))
 	addField("Suspended:", formatIDList(stream.SuspendedReceivers))
 	addField("Suspended labels:", formatIDList(stream.SuspendedSelectors))
 }

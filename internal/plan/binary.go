@@ -11,6 +11,7 @@ import (
 
 // The binary format is a version byte, a flags byte, the source, and four fields for each node.
 // Each number is a varint. In version 1 it is a big-endian int16, and a parent is a node index.
+// With flagOnDemand, the last field of a node is twice its DetourHops, plus one if it IsOnDemand.
 // With flagNextPart, the next part of the plan follows the flags, as its size and then its own binary format.
 const (
 	binaryVersion    = 2
@@ -22,6 +23,7 @@ const (
 	flagBackupSource = 1 << 2
 	flagNextPart     = 1 << 3
 	flagWaived       = 1 << 4
+	flagOnDemand     = 1 << 5
 )
 
 var errNodeParents = errors.New("plan of format version 1 needs ResolveParents")
@@ -52,6 +54,9 @@ func (p *Plan) encodePart(nextPart []byte) []byte {
 	if p.WaivesProtection {
 		flags |= flagWaived
 	}
+	if p.hasOnDemandNodes() {
+		flags |= flagOnDemand
+	}
 	data := append(make([]byte, 0, 2*nodeFieldCount*(len(p.Nodes)+1)), binaryVersion, flags)
 	if len(nextPart) > 0 {
 		data[1] |= flagNextPart
@@ -59,6 +64,12 @@ func (p *Plan) encodePart(nextPart []byte) []byte {
 	}
 	data = binary.AppendVarint(data, int64(p.Source))
 	for _, node := range p.Nodes {
+		if flags&flagOnDemand != 0 {
+			node.DetourHops *= 2
+		}
+		if node.IsOnDemand {
+			node.DetourHops++
+		}
 		for _, field := range [nodeFieldCount]int32{int32(node.Index), int32(node.PrimaryArc), int32(node.BackupArc), node.DetourHops} {
 			data = binary.AppendVarint(data, int64(field))
 		}
@@ -85,7 +96,7 @@ func (p *Plan) decodePart(data []byte) (nextPart []byte, err error) {
 	switch {
 	case len(data) > 0 && (data[0] < 1 || data[0] > binaryVersion):
 		return nil, fmt.Errorf("plan format version is %d, expected 1 to %d", data[0], binaryVersion)
-	case len(data) > 1 && data[1]&^(flagHitless|flagRelaxed|flagBackupSource|flagNextPart|flagWaived) != 0:
+	case len(data) > 1 && data[1]&^(flagHitless|flagRelaxed|flagBackupSource|flagNextPart|flagWaived|flagOnDemand) != 0:
 		return nil, fmt.Errorf("plan has unknown flags %#x", data[1])
 	case len(data) > 1 && data[1]&flagNextPart != 0:
 		size, sizeLength := binary.Uvarint(data[binaryHeaderSize:])
@@ -108,6 +119,10 @@ func (p *Plan) decodePart(data []byte) (nextPart []byte, err error) {
 		p.Nodes = append(p.Nodes, Node{
 			Index: topology.NodeIndex(node[0]), PrimaryArc: topology.ArcIndex(node[1]), BackupArc: topology.ArcIndex(node[2]), DetourHops: node[3],
 		})
+		if added := &p.Nodes[len(p.Nodes)-1]; data[1]&flagOnDemand != 0 {
+			added.IsOnDemand = added.DetourHops&1 != 0
+			added.DetourHops >>= 1
+		}
 	}
 	return nextPart, nil
 }

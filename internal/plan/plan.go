@@ -17,6 +17,8 @@ type Node struct {
 	// DetourHops is the number of backup arcs that the node activates when it
 	// loses its primary parent. It is 0 off the primary tree and where no detour exists.
 	DetourHops int32
+	// IsOnDemand marks a gateway that receives only during a take, on another stream's reservation. It needs cluster version 4.
+	IsOnDemand bool
 }
 
 // Plan is one generation of a stream's trees, in the indices of one

@@ -140,13 +140,13 @@ func TestComputeReservations(t *testing.T) {
 		generations        []Generation
 		from, to, expected string
 	}{
-		{"primary arc", []Generation{{first, 10}}, "a", "c", "10"},
-		{"arc of two detours", []Generation{{first, 10}}, "b", "d", "0 a=10 c=10 a:c=10 R:c=10"},
-		{"unused direction", []Generation{{first, 10}}, "d", "b", "0"},
-		{"hitless backup arc", []Generation{{hitless, 10}}, "b", "d", "10"},
-		{"highest rate once", []Generation{{first, 15}, {first, 10}}, "d", "c", "0 a=15 a:c=15"},
-		{"spare within another generation's primary", []Generation{{first, 10}, {mirrored, 10}}, "d", "R", "10"},
-		{"spare above another generation's primary", []Generation{{first, 15}, {mirrored, 10}}, "d", "R", "10 c=5 R:c=5"},
+		{"primary arc", []Generation{{Plan: first, ReservedBps: 10}}, "a", "c", "10"},
+		{"arc of two detours", []Generation{{Plan: first, ReservedBps: 10}}, "b", "d", "0 a=10 c=10 a:c=10 R:c=10"},
+		{"unused direction", []Generation{{Plan: first, ReservedBps: 10}}, "d", "b", "0"},
+		{"hitless backup arc", []Generation{{Plan: hitless, ReservedBps: 10}}, "b", "d", "10"},
+		{"highest rate once", []Generation{{Plan: first, ReservedBps: 15}, {Plan: first, ReservedBps: 10}}, "d", "c", "0 a=15 a:c=15"},
+		{"spare within another generation's primary", []Generation{{Plan: first, ReservedBps: 10}, {Plan: mirrored, ReservedBps: 10}}, "d", "R", "10"},
+		{"spare above another generation's primary", []Generation{{Plan: first, ReservedBps: 15}, {Plan: mirrored, ReservedBps: 10}}, "d", "R", "10 c=5 R:c=5"},
 	} {
 		if actual := formatReservation(t, graph, ComputeReservations(graph, test.generations...), test.from, test.to); actual != test.expected {
 			t.Errorf("%s: reservation is %q, expected %q", test.name, actual, test.expected)

@@ -11,6 +11,8 @@ import (
 type Generation struct {
 	Plan        *Plan
 	ReservedBps int64
+	// Floor is nil unless the stream's outputs have a take.
+	Floor *Floor
 }
 
 // SpareReservation is the rate that an arc carries under one failure, in addition to its primary rate.
@@ -80,7 +82,8 @@ func (u arcUse) unpack() (arc topology.ArcIndex, failure topology.FailureIndex, 
 // rate among the generations that use it. Generations that each fit a ledger
 // therefore also fit it together, unless they have contributions.
 func ComputeReservations(graph *topology.Graph, generations ...Generation) Reservations {
-	return addContributions(graph, sumArcUses(graph, listArcUses(graph, generations), generations), generations)
+	reservations := addContributions(graph, sumArcUses(graph, listArcUses(graph, generations), generations), generations)
+	return raiseToFloor(reservations, generations)
 }
 
 // ComputeSelectedReservations is ComputeReservations for the arcs whose element of isSelected is true.
@@ -89,7 +92,7 @@ func ComputeSelectedReservations(graph *topology.Graph, isSelected []bool, gener
 		arc, _, _ := use.unpack()
 		return !isSelected[arc]
 	})
-	reservations := addContributions(graph, sumArcUses(graph, uses, generations), generations)
+	reservations := raiseToFloor(addContributions(graph, sumArcUses(graph, uses, generations), generations), generations)
 	return slices.DeleteFunc(reservations, func(reservation ArcReservation) bool { return !isSelected[reservation.Arc] })
 }
 
@@ -97,7 +100,7 @@ func listArcUses(graph *topology.Graph, generations []Generation) (uses []arcUse
 	for offset, generation := range generations {
 		t := generation.Plan.expandArcs(graph)
 		t.detours = t.traceDetourPaths()
-		uses = t.appendArcUses(uses, offset)
+		uses = generation.Plan.omitOnDemandUses(graph, t.appendArcUses(uses, offset), len(uses))
 	}
 	return uses
 }
@@ -208,6 +211,8 @@ func (p *Plan) ReservesArc(graph *topology.Graph, arc topology.ArcIndex, failure
 	}
 	head, _ := p.FindForwardingNode(graph, graph.Arc(arc).To)
 	switch {
+	case head.IsOnDemand:
+		return false
 	case head.PrimaryArc == arc:
 		return true
 	case head.BackupArc != arc:

@@ -26,7 +26,8 @@ func (g Generation) Analyze(graph *topology.Graph) (Reservations, []topology.Fai
 		return nil, nil, err
 	}
 	generations := []Generation{g}
-	return addContributions(graph, sumArcUses(graph, t.appendArcUses(nil, 0), generations), generations), exposed, nil
+	uses := g.Plan.omitOnDemandUses(graph, t.appendArcUses(nil, 0), 0)
+	return addContributions(graph, sumArcUses(graph, uses, generations), generations), exposed, nil
 }
 
 func (p *Plan) expandValidTrees(graph *topology.Graph) (t *trees, exposed []topology.FailureIndex, err error) {

@@ -65,6 +65,7 @@ func (n *node) checkBranches() {
 		}
 	})
 	n.deductHandovers(bookings)
+	n.deductTakes()
 	for peer, arc := range n.outgoingArcs {
 		if int(arc) >= network.state.Graph().ArcCount() {
 			continue // The link has left the topology.
@@ -90,6 +91,7 @@ func (n *node) deductHandovers(bookings []forwarding.BranchStatus) {
 
 func (n *node) getReservedBps(branch forwarding.BranchStatus) int64 {
 	reservation, _ := n.reservations[branch.Stream].FindArc(n.outgoingArcs[branch.Peer])
+	reservation.PrimaryBps = max(reservation.PrimaryBps, n.network.takenBps[takenArc{branch.Stream, n.outgoingArcs[branch.Peer]}])
 	var spareBps int64
 	if branch.Class != scheduler.Primary || branch.RateBps > reservation.PrimaryBps {
 		// The replay after any failure can make a full link elsewhere late, which starts that link's detours.

@@ -62,6 +62,10 @@ type Network struct {
 	manager  *manager     // nil while no manager is alive
 	// streams holds every stream ever admitted, by number.
 	streams map[uint32]*stream
+	// takenBps holds the highest rate that another stream has ever reserved for each taker.
+	takenBps map[takenArc]int64
+	// takeOwners holds the number of that stream, for the taker and for itself.
+	takeOwners map[takenArc]uint32
 	// failureEnds holds, by failure index, the time until which its detours may run.
 	failureEnds        []monotime.Time
 	activeFailureCount int
@@ -81,6 +85,7 @@ func New(description api.Topology, options Options) (*Network, error) {
 	n := &Network{
 		options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), now: startTime, state: state.New(),
 		streams: map[uint32]*stream{}, violationCounts: map[string]int{}, packetWeight: 1,
+		takenBps: map[takenArc]int64{}, takeOwners: map[takenArc]uint32{},
 	}
 	n.StartManager()
 	if err := n.Submit(admission.Bootstrap{Topology: assignAddresses(description)}); err != nil {

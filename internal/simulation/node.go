@@ -43,8 +43,10 @@ type node struct {
 	reservations map[uint32]plan.Reservations
 	installCount int
 	// outgoingArcs maps a forwarding.PeerIndex to the arc to that peer.
-	outgoingArcs  []topology.ArcIndex
-	claimedBps    []int64
+	outgoingArcs []topology.ArcIndex
+	claimedBps   []int64
+	// takeOverlaps holds, by peer, since when the streams of a take have both had a branch to it.
+	takeOverlaps  map[forwarding.PeerIndex]monotime.Time
 	checkedInputs branchInputs
 
 	// senders holds the streams that start at the site, and inputs its open sockets.

@@ -126,6 +126,7 @@ func (n *Network) trackStreams() {
 		}
 		if tracked.committed != committed {
 			tracked.trackChange(committed)
+			n.trackTakes(committed)
 			if n.OnStreamChange != nil {
 				n.OnStreamChange(committed)
 			}

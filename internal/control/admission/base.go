@@ -48,7 +48,8 @@ func newPlanRequest(graph *topology.Graph, stream *state.Stream) planner.Request
 			Source: backup, NeedsContribution: stream.Spec.SourceMode == api.SourceModeMerge, Generations: state.ListReservedPlans(stream.Generations),
 		}
 	}
-	for _, id := range stream.Spec.Receivers {
+	request.OnDemand = describeOnDemandReceivers(graph, stream)
+	for _, id := range stream.ListAllReceivers() {
 		if gateways := graph.FindGateways(id); !slices.Contains(gateways, source) { // The source feeds its own outputs.
 			request.Receivers = append(request.Receivers, gateways...)
 		}

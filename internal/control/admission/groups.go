@@ -108,7 +108,7 @@ func expandSpec(current *state.State, spec api.StreamSpec) (_ api.StreamSpec, er
 func expandPatch(current *state.State, stream *state.Definition, patch api.StreamPatch) (_ api.StreamPatch, err error) {
 	spec := stream.Spec
 	// A selector may match sites that do not receive the stream, but a site that is named must.
-	members := slices.Concat(spec.Receivers, patch.AddReceivers)
+	members := slices.Concat(stream.ListAllReceivers(), patch.AddReceivers)
 	for _, id := range subtractIDs(slices.Concat(patch.SuspendReceivers, patch.ResumeReceivers), members) {
 		if !strings.Contains(id, "=") {
 			return patch, newInvalidProblem("suspend_receivers or resume_receivers names %.80q, which is not a receiver", id)
@@ -124,7 +124,7 @@ func expandPatch(current *state.State, stream *state.Definition, patch api.Strea
 	if both := intersectIDs(patch.SuspendReceivers, patch.ResumeReceivers); len(both) > 0 {
 		return patch, newInvalidProblem("receiver %.80q is in both suspend_receivers and resume_receivers", both[0])
 	}
-	members = slices.Concat(spec.Receivers, patch.AddReceivers) // with the sites that selectors add
+	members = slices.Concat(stream.ListAllReceivers(), patch.AddReceivers) // with the sites that selectors add
 	patch.SuspendReceivers, patch.ResumeReceivers = intersectIDs(patch.SuspendReceivers, members), intersectIDs(patch.ResumeReceivers, members)
 	template, receivers := patch.OutputTemplate, subtractIDs(patch.AddReceivers, spec.Receivers)
 	switch {

@@ -51,6 +51,8 @@ func NewInstallation(now time.Time, applied *state.State, request Request) *Inst
 		for _, stream := range request.SelectStreams(applied.ListDeletedStreams()) {
 			i.addStream(stream)
 		}
+	case TakeRequest:
+		i.addTakes(applied, request.GetTakerID())
 	case LineupRequest:
 		i.addLineup(applied, request)
 	case clusterWideRequest:

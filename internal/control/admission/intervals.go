@@ -18,7 +18,7 @@ func (in Input) startIntervals(previous, stream *state.Stream) {
 	}
 	start := max(nodeapi.Mark(in.Now.UnixNano()), previous.LatestStart+1) // it rises even if the managers' time steps back
 	stream.ReceiverStarts, stream.OutputIntervals = map[string]nodeapi.Mark{}, nil
-	for _, site := range stream.Spec.Receivers {
+	for _, site := range stream.ListAllReceivers() {
 		if earlier, found := previous.ReceiverStarts[site]; found {
 			stream.ReceiverStarts[site] = earlier
 		}
@@ -61,7 +61,7 @@ func listServedSites(stream *state.Stream) []string {
 	if stream.IsPreempted() {
 		return nil
 	}
-	return subtractIDs(stream.Spec.Receivers, stream.SuspendedReceivers)
+	return subtractIDs(stream.ListAllReceivers(), stream.SuspendedReceivers)
 }
 
 // continueIntervals returns the interval of an output that replaces removedURLs. It starts where they stop, so the change loses nothing (I4).

@@ -157,7 +157,7 @@ func (c *cluster) readEveryView() {
 	v, graph := view.New(c.now, c.State, c.monitor), c.Graph()
 	documents := []any{
 		v.BuildStatus(), v.ListLinks(), v.ListLinksAt(c.now.Add(time.Hour)), v.ListNodes(), v.ListAlarms(view.Managers{}), v.AssessStreams(),
-		v.BuildSchedule(view.ScheduleFilter{}), v.ListSwitchEvents(),
+		v.BuildSchedule(view.ScheduleFilter{}), v.ListSwitchEvents(), v.ListOutputs(nil, view.OutputFilter{}),
 	}
 	for _, stream := range c.ListStreams() {
 		documents = append(documents, v.DescribeStream(stream))

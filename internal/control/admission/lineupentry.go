@@ -14,7 +14,7 @@ import (
 // buildEntryRequest returns the request that gives a stream the specification of entry, or nil if it has that already.
 func (in Input) buildEntryRequest(entry api.LineupStream) (Request, error) {
 	stored := in.State.FindStream(entry.ID)
-	if stored == nil || !in.Scope.ControlsStream(stored.ID, &stored.Spec) { // The create is refused, and reveals nothing of stored.
+	if stored == nil || !in.Scope.ControlsStream(stored.ID, &stored.Definition) { // The create is refused, and reveals nothing of stored.
 		return CreateStream{ID: entry.ID, Spec: entry.StreamSpec}, nil
 	}
 	restricted, err := in.Scope.RestrictSpec(entry.ID, entry.StreamSpec)

@@ -49,12 +49,37 @@ func (c *cluster) listOracleStreams() (streams []oracleStream) {
 		s := oracleStream{cmp.Or(stream.Spec.Input, fmt.Sprint(stream.Number)) + stream.Spec.Source, entry.Spec.StartAt.Add(-2 * time.Second), end, map[oracleCell]int64{}}
 		for _, generation := range stream.Generations {
 			for _, cell := range listOracleCells(generation.Plan.ToAPI(c.Graph()), stream.Spec.Source, generation.Plan.Hitless) {
-				s.loadsBps[cell] = max(s.loadsBps[cell], generation.RateBps*1175/1000)
+				if !c.isOnDemand(generation, cell.to) {
+					s.loadsBps[cell] = max(s.loadsBps[cell], generation.RateBps*1175/1000)
+				}
 			}
 		}
+		c.addTakerLoads(stream, s.loadsBps)
 		streams = append(streams, s)
 	}
 	return streams
+}
+
+func (c *cluster) isOnDemand(generation state.Generation, nodeID string) bool {
+	node, _ := c.Graph().FindNode(nodeID)
+	return generation.Plan.IsOnDemand(node)
+}
+
+// addTakerLoads adds the streams that a site may receive in place of owner.
+func (c *cluster) addTakerLoads(owner *state.Stream, loadsBps map[oracleCell]int64) {
+	for _, take := range owner.Takes {
+		taker := c.FindTaker(take)
+		if taker == nil || taker.Phase == state.PhasePreempted || take.Phase == state.TakeEnded {
+			continue
+		}
+		for _, generation := range taker.Generations {
+			for _, cell := range listOracleCells(generation.Plan.ToAPI(c.Graph()), taker.Spec.Source, generation.Plan.Hitless) {
+				if cell.to == take.Site && c.isOnDemand(generation, cell.to) {
+					loadsBps[cell] = max(loadsBps[cell], generation.RateBps*1175/1000)
+				}
+			}
+		}
+	}
 }
 
 func listOracleCells(trees api.Plan, source string, isHitless bool) (cells []oracleCell) {

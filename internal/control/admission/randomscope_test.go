@@ -20,8 +20,10 @@ import (
 
 func TestRandomRequestsOfScopedTokensStayWithinTheirScopes(t *testing.T) {
 	signer, outcomeCounts := newSigner(t), map[api.ProblemType]int{}
-	for seed := range 2 * *requestSeedCount {
+	takeCount := 0
+	for seed := range 3 * *requestSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			takeRandom := rand.New(rand.NewPCG(seed, 4))
 			g := requestGenerator{newCluster(t, newRandomTestTopology(t)), rand.New(rand.NewPCG(seed, 3)), signer, true}
 			var oracles []*scopeOracle
 			for index := range 4 {
@@ -36,14 +38,20 @@ func TestRandomRequestsOfScopedTokensStayWithinTheirScopes(t *testing.T) {
 						oracle.recordSeenStreams()
 					}
 					outcomeCounts[actor.checkRequest(g.drawStreamRequest(actor))]++
+					if streams := g.ListStreams(); seed >= 2**requestSeedCount && len(streams) > 0 {
+						actor.checkRequest(drawTakeRequest(takeRandom, g.now, streams))
+					}
 				}
 				for _, oracle := range oracles {
 					oracle.checkViews()
 				}
 			}
+			takeCount += len(g.listEventSubjects(api.EventStreamTaken))
 		})
 	}
-	t.Log(outcomeCounts)
+	if t.Log(outcomeCounts, takeCount); takeCount == 0 {
+		t.Error("no token has taken an output")
+	}
 	for _, outcome := range []api.ProblemType{"", api.ProblemForbidden, api.ProblemNotFound, api.ProblemRefused, api.ProblemAddressInUse} {
 		if outcomeCounts[outcome] == 0 {
 			t.Errorf("no request had the outcome %q", outcome)
@@ -75,7 +83,7 @@ func (g requestGenerator) drawStreamRequest(actor *scopeOracle) admission.Reques
 		case admission.ApplyLineup:
 			request.Scope = limits
 			request.Lineup.Streams = slices.DeleteFunc(request.Lineup.Streams, func(entry api.LineupStream) bool {
-				return !limits.ControlsStream(entry.ID, &entry.StreamSpec) && g.random.IntN(10) > 0
+				return !limits.ControlsStream(entry.ID, &state.Definition{Spec: entry.StreamSpec}) && g.random.IntN(10) > 0
 			})
 			return request
 		}
@@ -117,7 +125,7 @@ func (o *scopeOracle) seesStream(stream *state.Stream) bool {
 func (o *scopeOracle) controlsStream(stream *state.Stream) bool {
 	limit := o.token.Scope.MaxPriority
 	return o.seesStream(stream) && (limit == nil || stream.Spec.Priority <= *limit) &&
-		!slices.ContainsFunc(listSites(stream.Spec), func(id string) bool { return !o.hasSite(id) })
+		!slices.ContainsFunc(append(listSites(stream.Spec), stream.ListOnDemandSites()...), func(id string) bool { return !o.hasSite(id) })
 }
 
 // omitOwnSites returns what the token may not change of stream, which is previous or its next version.
@@ -130,14 +138,15 @@ func (o *scopeOracle) omitOwnSites(previous, stream *state.Stream) []any {
 			spec.Input = ""
 		}
 	}
-	return []any{string(formatJSON(spec)), fmt.Sprint(stream.SuspendedReceivers), stream.OutputTemplate}
+	takes := slices.DeleteFunc(slices.Clone(stream.Takes), func(take state.Take) bool { return o.hasSite(take.Site) })
+	return []any{string(formatJSON(spec)), fmt.Sprint(stream.SuspendedReceivers), stream.OutputTemplate, string(formatJSON(append(takes, state.Take{})))}
 }
 
 func (o *scopeOracle) sumRates(current *state.State, at time.Time) (totalMbps float64) {
 	for _, stream := range current.ListStreams() {
 		spec, isCounted := stream.Spec, slices.Contains(stream.ChargedTokens, o.token.Name)
 		if o.token.Scope.IsSelective() {
-			isCounted = o.seesStream(stream) && slices.ContainsFunc(listSites(spec), o.hasSite)
+			isCounted = o.seesStream(stream) && slices.ContainsFunc(append(listSites(spec), stream.ListOnDemandSites()...), o.hasSite)
 		}
 		if isCounted && !at.Before(spec.StartAt) && (spec.EndAt.IsZero() || at.Before(spec.EndAt)) {
 			totalMbps += spec.RateMbps
@@ -162,6 +171,9 @@ func (o *scopeOracle) checkRequest(request admission.Request) api.ProblemType {
 		}
 		o.requireProblem(err)
 		o.checkEffect(description, before)
+		if take, isTake := request.(admission.TakeRequest); isTake {
+			o.checkText(description, take.DescribeResult(in, before, o.State), false)
+		}
 		if decision.Retry == nil {
 			return ""
 		}
@@ -204,6 +216,7 @@ func (o *scopeOracle) checkViews() {
 	limits := scope.New(o.token, o.Graph())
 	reader := view.New(o.now, o.State, o.monitor).Restrict(limits)
 	documents := []any{reader.BuildStatus(), reader.ListAlarms(view.Managers{}), reader.AssessStreams(), reader.ListNodes()}
+	documents = append(documents, view.New(o.now, o.State, o.monitor).ListOutputs(limits, view.OutputFilter{}))
 	var listedIDs, expectedIDs []string
 	for stream := range reader.IterateStreams(view.StreamFilter{}, false) {
 		listedIDs = append(listedIDs, stream.ID)

@@ -83,7 +83,7 @@ func (in Input) completeScopedSpec(id string, spec api.StreamSpec) (api.StreamSp
 		return spec, err
 	}
 	// A comparison of the specifications would confirm a guess of the other stream's.
-	if existing := in.State.FindStream(id); existing != nil && !in.Scope.ControlsStream(id, &existing.Spec) {
+	if existing := in.State.FindStream(id); existing != nil && !in.Scope.ControlsStream(id, &existing.Definition) {
 		return spec, api.NewProblem(api.ProblemConflict, "the id %s is in use outside the token's scope; choose another", id)
 	}
 	return CompleteSpec(in.State, id, spec)
@@ -96,7 +96,7 @@ func (in Input) restrictUpdate(r UpdateStream) (*state.Stream, api.StreamPatch, 
 		return nil, r.Patch, err
 	}
 	patch, err := in.Scope.RestrictPatch(stream, r.Patch)
-	if err != nil || in.Scope.ControlsStream(r.ID, &stream.Spec) {
+	if err != nil || in.Scope.ControlsStream(r.ID, &stream.Definition) {
 		return stream, patch, err
 	}
 	if patch.OutputTemplate != "" { // It applies to the token's sites only, and the stream does not keep it.
@@ -110,7 +110,7 @@ func (in Input) restrictUpdate(r UpdateStream) (*state.Stream, api.StreamPatch, 
 }
 
 // chargeStream refuses stream, before it is planned, if it exceeds the max_mbps of in.Scope. previous is zero for a new stream.
-func (in Input) chargeStream(previous *api.StreamSpec, stream *state.Stream) error {
+func (in Input) chargeStream(previous *state.Definition, stream *state.Stream) error {
 	in.Scope.AddCharge(previous, &stream.Definition)
 	return in.Scope.NewRateCheck(in.Now, in.State).CheckChanges(in.State, []state.StreamChange{{ID: stream.ID, Definition: &stream.Definition}})
 }

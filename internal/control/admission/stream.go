@@ -42,7 +42,7 @@ func (r CreateStream) decide(in Input) (Decision, error) {
 	graph := in.State.Graph()
 	stream := &state.Stream{ID: r.ID, Definition: state.Definition{Spec: spec, MTU: computeStreamMTU(graph)}}
 	in.storeTemplate(stream, r.Spec.OutputTemplate)
-	if err := in.chargeStream(new(api.StreamSpec), stream); err != nil {
+	if err := in.chargeStream(new(state.Definition), stream); err != nil {
 		return Decision{}, err
 	}
 	displacedIDs, draining, err := in.claimAddresses(stream, r.TakeOutputs, api.StreamPatch{})

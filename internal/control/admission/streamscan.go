@@ -30,5 +30,5 @@ func (s *streamScan) update(current *state.State) {
 }
 
 func hasSchedule(stream *state.Stream) bool {
-	return !stream.IsDeleted && (stream.Phase != state.PhaseStarted || !stream.GetEndAt().IsZero())
+	return !stream.IsDeleted && (stream.Phase != state.PhaseStarted || !stream.GetEndAt().IsZero() || len(stream.Takes)+len(stream.TakenSites) > 0)
 }

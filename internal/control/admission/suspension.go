@@ -15,7 +15,7 @@ func (in Input) updateSuspensions(previous, stream *state.Stream, requested, exp
 	selectors := subtractIDs(previous.SuspendedSelectors, requested.ResumeReceivers)
 	joined := state.SelectSites(graph, subtractIDs(stream.Spec.Receivers, previous.Spec.Receivers), selectors)
 	suspended := slices.Concat(previous.SuspendedReceivers, joined, expanded.SuspendReceivers)
-	stream.SuspendedReceivers = intersectIDs(subtractIDs(suspended, expanded.ResumeReceivers), stream.Spec.Receivers)
+	stream.SuspendedReceivers = intersectIDs(subtractIDs(suspended, expanded.ResumeReceivers), stream.ListAllReceivers())
 	resumed := intersectIDs(previous.SuspendedReceivers, expanded.ResumeReceivers)
 
 	// A selector also ends when the last of its sites is resumed, by name or by another selector.

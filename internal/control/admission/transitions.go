@@ -26,6 +26,9 @@ func (recordTransitions) decide(in Input) (Decision, error) {
 			in.addStreamTransition(&command, stream)
 		}
 	}
+	if len(command.Streams) == 0 { // A command changes each stream once.
+		in.addTakeTransitions(&command)
+	}
 	if in.addDrainTransition(&command); len(command.Streams)+len(command.Events) == 0 {
 		return Decision{}, nil
 	}

@@ -50,18 +50,21 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 	if stream.Spec, err = r.buildSpec(in.State, previous.Spec); err != nil {
 		return Decision{}, err
 	}
-	if err := cmp.Or(in.Scope.CheckUpdate(previous, &stream.Spec), in.chargeStream(&previous.Spec, stream)); err != nil {
+	if err := cmp.Or(in.Scope.CheckUpdate(previous, &stream.Spec), in.chargeStream(&previous.Definition, stream)); err != nil {
 		return Decision{}, err
 	}
 	if err := cmp.Or(in.updateSchedule(previous, stream), in.checkMaxSkewVersion(stream.Spec), in.checkProtectionVersion(stream.Spec),
 		in.checkAddedEndpoints(r.ID, previous.Spec, stream.Spec)); err != nil {
 		return Decision{}, err
 	}
+	if err := in.updateTakes(stream, r.Patch); err != nil {
+		return Decision{}, err
+	}
 	selection, err := selectInput(stream, r.Patch.SelectInput)
 	if err != nil {
 		return Decision{}, err
 	}
-	planChanges := describePlanChanges(previous.Spec, stream.Spec)
+	planChanges := append(describePlanChanges(previous.Spec, stream.Spec), describeRemovedTakes(previous, stream)...)
 	changes := slices.Concat(planChanges, describeLatencyChanges(previous.Spec, stream.Spec), describeOtherChanges(previous.Spec, stream.Spec), selection)
 	changes = slices.Concat(changes, describeScheduleChanges(previous.Spec, stream.Spec), in.updateSuspensions(previous, stream, requested, r.Patch))
 	if stream.OutputTemplate != previous.OutputTemplate {
@@ -140,8 +143,12 @@ func (r UpdateStream) planChange(in Input, change state.StreamChange, needsPlan 
 		}
 	}
 	in.keepDrainTimeout(previous, stream)
+	ownerChanges, err := in.followTaker(stream)
+	if err != nil {
+		return Decision{}, err
+	}
 	return commitWithEvent(
-		state.Command{Streams: []state.StreamChange{change}, Events: in.describeStart(previous, stream)},
+		state.Command{Streams: append([]state.StreamChange{change}, ownerChanges...), Events: in.describeStart(previous, stream)},
 		in.newEvent(api.EventStreamUpdated, r.ID, "%s", strings.Join(changes, "; ")),
 	), nil
 }

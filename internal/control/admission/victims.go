@@ -112,7 +112,7 @@ func (in Input) findVictims(refused *refusedPlan, refusal *planner.Refusal) (*pl
 // listCandidates returns the streams that the request may displace, lowest priority first.
 func (s victimSearch) listCandidates() (candidates []victim) {
 	for _, stream := range s.State.ListStreams() {
-		if mayDisplace(s.subject, stream) && s.Scope.ControlsStream(stream.ID, &stream.Spec) {
+		if mayDisplace(s.subject, stream) && s.Scope.ControlsStream(stream.ID, &stream.Definition) {
 			displaced, candidate := new(*stream), victim{Stream: stream, before: stream.ComputeHolding(s.State.Graph())}
 			displaced.Schedule = s.buildStoppingSchedule(stream)
 			if displaced.Schedule = buildReleasedSchedule(displaced); !displaced.IsPreempted() {

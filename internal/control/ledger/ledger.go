@@ -114,3 +114,14 @@ func (l *Ledger) addWithSign(reservations plan.Reservations, sign int64) {
 		l.rows[reservation.Arc].addReservation(reservation, sign, new(ownsNothing))
 	}
 }
+
+// RemoveLimits returns a clone of l in which any reservation fits on arcs.
+func (l *Ledger) RemoveLimits(arcs []topology.ArcIndex) *Ledger {
+	const unlimitedBps = 1 << 50
+	clone := l.Clone()
+	clone.reservableBps = slices.Clone(l.reservableBps)
+	for _, arc := range arcs {
+		clone.reservableBps[arc] = unlimitedBps
+	}
+	return clone
+}

@@ -75,6 +75,9 @@ func (f fixture) checkScopedRequests() (operations []string) {
 		{"POST /v1/lineup?prune=true&label=owner", `{"streams": []}`, ok, `"changes":[],"unchanged_count":0`},
 		{"POST /v1/lineup?prune=true&label=tier", `{"streams": []}`, forbidden, "other sites"},
 		{"POST /v1/lineup", `{"streams": [{"id": "feed", "source": "east", "receivers": ["east"], "rate_mbps": 1, "labels": {"tier": "national"}}]}`, http.StatusConflict, "in use"},
+		{"POST /v1/streams/feed/take", `{"receivers": ["east"]}`, http.StatusUnprocessableEntity, "no other stream than feed"},
+		{"POST /v1/streams/feed/release", `{}`, ok, `"takes":[]`},
+		{"GET /v1/outputs", "", ok, `"site":"east"`},
 		{"POST /v1/streams/feed/tickets", `{"direction": "receive"}`, ok, `"site":"east"`},
 		{"POST /v1/streams/feed/tickets", `{"direction": "send"}`, forbidden, "cannot send"},
 		{"GET /v1/streams/feed/history", "", ok, `"id":"feed"`},
@@ -130,6 +133,12 @@ func TestHiddenStreamOrSiteGetsTheAnswerOfAnAbsentOne(t *testing.T) {
 		{"POST /v1/streams/ID/tickets", `{"direction": "receive"}`, "rival"},
 		{"GET /v1/streams/ID/history", "", "rival"},
 		{"GET /dashboard/v1/streams/ID", "", "rival"},
+		{"POST /v1/streams/ID/take", `{"receivers": ["east"]}`, "rival"},
+		{"POST /v1/streams/ID/release", `{}`, "rival"},
+		{"POST /v1/streams/feed/take", `{"receivers": ["east"], "from": "ID"}`, "rival"},
+		{"POST /v1/streams/feed/take", `{"receivers": ["ID"]}`, "west"},
+		{"POST /v1/streams/feed/release", `{"receivers": ["ID"]}`, "west"},
+		{"GET /v1/outputs?site=ID", "", "west"},
 		{"GET /v1/streams?site=ID", "", "west"},
 		{"GET /v1/history?site=ID", "", "west"},
 		{"GET /v1/streams/feed/history?site=ID", "", "west"},
@@ -143,6 +152,28 @@ func TestHiddenStreamOrSiteGetsTheAnswerOfAnAbsentOne(t *testing.T) {
 		hidden, absent := sendWithID(c.hiddenID), sendWithID("absent")
 		if hidden.status < http.StatusBadRequest || hidden.body != strings.ReplaceAll(absent.body, "absent", c.hiddenID) {
 			t.Errorf("%s %s: %s gets %s, but an absent id %s", c.requestLine, c.body, c.hiddenID, hidden.body, absent.body)
+		}
+	}
+}
+
+func TestAffiliateTakesAndReleasesOnlyItsOwnSite(t *testing.T) {
+	admin, affiliate := startAffiliate(t, api.TokenScope{Sites: []string{"east"}, Streams: []string{"tier=national"}})
+	game := newStreamSpec("west")
+	game.Labels = map[string]string{"tier": "national"}
+	admin.createActiveStream("game", game)
+	admin.expectResponse("POST /v1/streams/game/take", `{"receivers": ["west"]}`, http.StatusOK)
+	affiliate.expectResponse("POST /v1/streams/game/take", `{"receivers": ["east"]}`, http.StatusOK, `"from":"feed"`)
+	affiliate.expectResponse("GET /v1/streams/game", "", http.StatusOK, `"taken_sites":["east"]`)
+	affiliate.expectResponse("POST /v1/streams/game/release", `{}`, http.StatusOK, `"site":"east"`)
+	admin.expectResponse("GET /v1/outputs?site=west", "", http.StatusOK, `"carries":"game"`)
+	admin.expectResponse("GET /v1/outputs?site=east", "", http.StatusOK, `"carries":"feed"`)
+
+	admin.expectResponse("POST /v1/streams/rival/take", `{"receivers": ["east"]}`, http.StatusOK)
+	affiliate.expectResponse("POST /v1/streams/game/take", `{"receivers": ["east"]}`, http.StatusForbidden, "outside the token's scope")
+	for _, requestLine := range []string{"GET /v1/outputs", "GET /v1/streams", "GET /v1/events", "GET /dashboard/v1/streams/feed"} {
+		body := affiliate.expectResponse(requestLine, "", http.StatusOK).body
+		if slices.ContainsFunc(hiddenTexts, func(text string) bool { return strings.Contains(body, text) }) {
+			t.Errorf("%s reveals one of %q: %s", requestLine, hiddenTexts, body)
 		}
 	}
 }

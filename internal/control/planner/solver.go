@@ -157,10 +157,12 @@ func (s *solver) exportResult() (*plan.Plan, error) {
 }
 
 func (s *solver) exportPlan() *plan.Plan {
-	return &plan.Plan{
+	exported := &plan.Plan{
 		Source: s.sourceRoot.Source, HasBackupSource: s.sourceRoot.HasBackupSource,
 		Nodes: s.best.listPlanNodes(s.network), Hitless: s.isHitless, Relaxed: s.isRelaxed, WaivesProtection: s.request.WaivesProtection,
 	}
+	exported.MarkOnDemand(s.request.onDemandGateways)
+	return exported
 }
 
 func (s *solver) listShortfalls(p *plan.Plan) []ledger.Shortfall {

@@ -26,9 +26,9 @@ func (s *Scope) CheckSites(field string, ids ...string) error {
 	return nil
 }
 
-// resolveSites replaces each label selector of ids, the value of field, by the scope's sites that it
+// ResolveSites replaces each label selector of ids, the value of field, by the scope's sites that it
 // selects, other than that of sourceID. It refuses an id outside the scope.
-func (s *Scope) resolveSites(field string, ids []string, sourceID string) ([]string, error) {
+func (s *Scope) ResolveSites(field string, ids []string, sourceID string) ([]string, error) {
 	if s.HasAllSites() || len(ids) == 0 {
 		return ids, nil
 	}
@@ -65,7 +65,7 @@ func (s *Scope) RestrictSpec(id string, spec api.StreamSpec) (_ api.StreamSpec, 
 	if s == nil {
 		return spec, nil
 	}
-	spec.Receivers, err = s.resolveSites("receivers", spec.Receivers, spec.Source)
+	spec.Receivers, err = s.ResolveSites("receivers", spec.Receivers, spec.Source)
 	return spec, cmp.Or(s.CheckSites("source", spec.Source), s.CheckSites("backup_source", spec.BackupSource), err,
 		s.CheckSites("outputs", slices.Sorted(maps.Keys(spec.Outputs))...), s.checkAttributes(id, &spec))
 }
@@ -84,7 +84,7 @@ func (s *Scope) checkAttributes(id string, spec *api.StreamSpec) error {
 // CheckControl refuses action, such as "delete", unless the token controls stream, which it must see.
 func (s *Scope) CheckControl(stream *state.Stream, action string) error {
 	switch spec := &stream.Spec; {
-	case !s.HasAllEndpoints(spec):
+	case !s.HasAllEndpoints(&stream.Definition):
 		return s.newProblem("cannot %s stream %s, which other sites send or receive", action, stream.ID)
 	case !s.allowsPriority(spec.Priority):
 		return s.newProblem("cannot %s stream %s, whose priority is %d", action, stream.ID, spec.Priority)
@@ -98,14 +98,14 @@ func (s *Scope) RestrictPatch(stream *state.Stream, patch api.StreamPatch) (_ ap
 	if s == nil {
 		return patch, nil
 	}
-	added, addErr := s.resolveSites("add_receivers", patch.AddReceivers, stream.Spec.Source)
-	removed, removeErr := s.resolveSites("remove_receivers", patch.RemoveReceivers, stream.Spec.Source)
+	added, addErr := s.ResolveSites("add_receivers", patch.AddReceivers, stream.Spec.Source)
+	removed, removeErr := s.ResolveSites("remove_receivers", patch.RemoveReceivers, stream.Spec.Source)
 	patch.AddReceivers, patch.RemoveReceivers = added, removed
 	// The selectors of a suspension stay, because they need control of the stream and so reach only the token's sites.
 	suspended := slices.DeleteFunc(slices.Concat(patch.SuspendReceivers, patch.ResumeReceivers), isLabelSelector)
 	err = cmp.Or(addErr, removeErr, s.CheckSites("suspend_receivers or resume_receivers", suspended...),
 		s.CheckSites("outputs", slices.Sorted(maps.Keys(patch.Outputs))...), s.CheckSites("backup_source", *cmp.Or(patch.BackupSource, new(""))))
-	if err != nil || s.ControlsStream(stream.ID, &stream.Spec) {
+	if err != nil || s.ControlsStream(stream.ID, &stream.Definition) {
 		return patch, err
 	}
 	return patch, s.checkSharedPatch(stream, patch)
@@ -135,7 +135,7 @@ func (s *Scope) checkSharedPatch(stream *state.Stream, patch api.StreamPatch) er
 
 // CheckUpdate refuses spec as the next specification of previous, if the token would lose its control of the stream.
 func (s *Scope) CheckUpdate(previous *state.Stream, spec *api.StreamSpec) error {
-	if s == nil || !s.ControlsStream(previous.ID, &previous.Spec) {
+	if s == nil || !s.ControlsStream(previous.ID, &previous.Definition) {
 		return nil // RestrictPatch has limited the change to the token's sites.
 	}
 	return s.checkAttributes(previous.ID, spec)
@@ -155,4 +155,12 @@ func (s *Scope) CheckPreemption(spec *api.StreamSpec) error {
 		return nil
 	}
 	return s.newProblem("cannot pre-empt with the stream's priority %d", spec.Priority)
+}
+
+// CheckTake refuses a take or a release unless the token may edit its own sites of stream, which is the taker or has the outputs.
+func (s *Scope) CheckTake(stream *state.Stream) error {
+	if s.MayEditSites(stream.ID, &stream.Spec) {
+		return nil
+	}
+	return s.CheckControl(stream, "switch outputs to or from")
 }

@@ -30,9 +30,10 @@ func (s *Scope) NarrowStream(current *state.State, stream *state.Stream) *state.
 	if stream.ReplanRefusal != "" {
 		narrowed.ReplanRefusal = api.HiddenID
 	}
-	if !s.HasAllEndpoints(&stream.Spec) {
+	if !s.HasAllEndpoints(&stream.Definition) {
 		narrowed.Spec.Receivers = s.SelectSites(stream.Spec.Receivers)
 		narrowed.Spec.Outputs = selectSiteValues(s, stream.Spec.Outputs)
+		narrowed.TakenSites = selectSiteValues(s, stream.TakenSites)
 		narrowed.SuspendedReceivers = s.SelectSites(stream.SuspendedReceivers)
 	}
 	return narrowed
@@ -76,14 +77,14 @@ func (s *Scope) RedactStream(current *state.State, stream *state.Stream, documen
 	hasSources := s.HasSources(&stream.Spec)
 	redacted := api.Stream{
 		ID: document.ID, StreamSpec: document.StreamSpec, State: document.State, ETag: document.ETag, SuspendedReceivers: document.SuspendedReceivers,
-		PreemptedBy: document.PreemptedBy, PreemptAt: document.PreemptAt,
+		PreemptedBy: document.PreemptedBy, PreemptAt: document.PreemptAt, TakenSites: document.TakenSites,
 		ExposedFailures: slices.DeleteFunc(slices.Clone(document.ExposedFailures), s.hidesElement),
 		ReservedBps:     document.ReservedBps, Gateways: selectSiteValues(s, document.Gateways),
 		Generation: document.Generation, BaseGeneration: document.BaseGeneration, LatencyParts: document.LatencyParts, CoveredBurstMs: document.CoveredBurstMs,
 		InputStatus: document.InputStatus, BackupInputStatus: document.BackupInputStatus, ReceiverStatus: maps.Clone(document.ReceiverStatus),
 		OnAirReceiverCount: document.OnAirReceiverCount, ErroredReceiverCounts: document.ErroredReceiverCounts,
 	}
-	if s.HasAllEndpoints(&stream.Spec) {
+	if s.HasAllEndpoints(&stream.Definition) {
 		redacted.Plan = document.Plan
 		redacted.SuspendedSelectors = document.SuspendedSelectors
 	}

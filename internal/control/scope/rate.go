@@ -32,7 +32,7 @@ func (s *Scope) hasRateLimit() bool { return s != nil && s.limits.MaxMbps != nil
 func (s *Scope) computeCharge(id string, stream *state.Definition) charge {
 	isCounted := slices.Contains(stream.ChargedTokens, s.token.Name)
 	if s.IsSelective() {
-		isCounted = s.SeesStream(id, &stream.Spec) && s.hasEndpoint(&stream.Spec)
+		isCounted = s.SeesStream(id, &stream.Spec) && (s.hasEndpoint(&stream.Spec) || slices.ContainsFunc(stream.ListOnDemandSites(), s.HasSite))
 	}
 	if !isCounted {
 		return charge{}
@@ -42,12 +42,13 @@ func (s *Scope) computeCharge(id string, stream *state.Definition) charge {
 
 // AddCharge makes stream count against the max_mbps of a token without selectors,
 // if it is new, faster or longer than previous, or has another receiver. previous is zero for a new stream.
-func (s *Scope) AddCharge(previous *api.StreamSpec, stream *state.Definition) {
+func (s *Scope) AddCharge(previous, stream *state.Definition) {
 	if !s.hasRateLimit() || s.IsSelective() || slices.Contains(stream.ChargedTokens, s.token.Name) {
 		return
 	}
-	isAdded := func(site string) bool { return !slices.Contains(previous.Receivers, site) }
-	if newCharge(&stream.Spec).exceeds(newCharge(previous)) || slices.ContainsFunc(stream.Spec.Receivers, isAdded) {
+	previousSites := previous.ListAllReceivers()
+	isAdded := func(site string) bool { return !slices.Contains(previousSites, site) }
+	if newCharge(&stream.Spec).exceeds(newCharge(&previous.Spec)) || slices.ContainsFunc(stream.ListAllReceivers(), isAdded) {
 		stream.ChargedTokens = append(slices.Clip(stream.ChargedTokens), s.token.Name)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/label"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -100,8 +101,8 @@ func (s *Scope) HasSources(spec *api.StreamSpec) bool {
 }
 
 // HasAllEndpoints reports whether every site that sends or receives the stream is within the scope.
-func (s *Scope) HasAllEndpoints(spec *api.StreamSpec) bool {
-	return s.HasAllSites() || (s.HasSources(spec) && !slices.ContainsFunc(spec.Receivers, s.lacksSite))
+func (s *Scope) HasAllEndpoints(stream *state.Definition) bool {
+	return s.HasAllSites() || (s.HasSources(&stream.Spec) && !slices.ContainsFunc(stream.ListAllReceivers(), s.lacksSite))
 }
 
 func (s *Scope) lacksSite(id string) bool { return !s.HasSite(id) }
@@ -111,8 +112,8 @@ func (s *Scope) allowsPriority(priority int) bool {
 }
 
 // ControlsStream reports whether the token may change any field of the stream, displace it and delete it.
-func (s *Scope) ControlsStream(id string, spec *api.StreamSpec) bool {
-	return s.SeesStream(id, spec) && s.HasAllEndpoints(spec) && s.allowsPriority(spec.Priority)
+func (s *Scope) ControlsStream(id string, stream *state.Definition) bool {
+	return s.SeesStream(id, &stream.Spec) && s.HasAllEndpoints(stream) && s.allowsPriority(stream.Spec.Priority)
 }
 
 // MayEditSites reports whether the token may change what its own sites send to the stream and receive from it.

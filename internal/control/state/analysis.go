@@ -61,7 +61,7 @@ func (g Generation) getAnalysis(graph *topology.Graph) *analysis {
 
 // getChangedReservations returns the reservations of stream, which is the result of change.
 func (s *State) getChangedReservations(stream *Stream, change StreamChange) plan.Reservations {
-	if len(stream.Generations) == 1 && len(change.Add) == 1 && change.Add[0].analysis != nil && stream.Phase != PhasePreempted {
+	if len(stream.Generations) == 1 && len(change.Add) == 1 && change.Add[0].analysis != nil && stream.Phase != PhasePreempted && len(stream.Takes) == 0 {
 		return change.Add[0].getAnalysis(s.graph).reservations
 	}
 	return stream.ComputeReservations(s.graph)

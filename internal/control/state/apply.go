@@ -164,12 +164,14 @@ func (s *State) applyStreamChange(change StreamChange) error {
 	if previous.Version != change.Expected {
 		return newVersionConflict(previous, change)
 	}
-	editsLedger := change.changesReservations()
+	changesTakes := change.Definition != nil && !AreTakesEqual(change.Definition.Takes, previous.Takes)
+	editsLedger := change.changesReservations() || changesTakes
 	var held ledger.Holding
 	if exists && editsLedger {
 		held = previous.ComputeHolding(s.graph)
 	}
-	if change.Delete || (exists && (s.releasesGeneration(change, previous) || change.releasesTime(previous))) {
+	releasesTake := changesTakes && len(change.Definition.Takes) < len(previous.Takes)
+	if change.Delete || releasesTake || (exists && (s.releasesGeneration(change, previous) || change.releasesTime(previous))) {
 		s.metadata.ReleaseCount++
 	}
 	if change.Delete {
@@ -197,7 +199,7 @@ func newVersionConflict(actual *Stream, change StreamChange) error {
 // reserveCapacity is the check on apply (I5): whichever leader planned the
 // stream, and on whichever state, I3 holds after the command. removed is what the stream has held until now.
 func (s *State) reserveCapacity(previous, stream *Stream, added, removed ledger.Holding, hasNewGeneration bool) error {
-	needsCheck := hasNewGeneration || added.Period != removed.Period || len(removed.Reservations) == 0
+	needsCheck := hasNewGeneration || len(stream.Takes) > 0 || added.Period != removed.Period || len(removed.Reservations) == 0
 	if !s.graph.HasThroughputLimits() { // The check of a node needs all of the stream's arcs.
 		removed, added = s.ledger.OmitUnchanged(removed, added)
 	}
@@ -244,6 +246,7 @@ func (s *State) buildChangedStream(previous *Stream, change StreamChange) (*Stre
 	if err := stream.checkRequiredFields(); err != nil {
 		return nil, err
 	}
+	stream.updateFloor(s.graph)
 	stream.updateProgress(previous, change, s.metadata.Applied)
 	stream.updateScheduleProgress(previous, s.metadata.Applied)
 	return stream, nil
@@ -261,7 +264,7 @@ func (s *Stream) updateProgress(previous *Stream, change StreamChange, position 
 		s.IsActive, s.ReplanRefusal = false, ""
 	}
 	hasNewEndpoints := s.Spec.Input != previous.Spec.Input || !maps.EqualFunc(s.Spec.Outputs, previous.Spec.Outputs, slices.Equal) ||
-		!maps.EqualFunc(s.OutputIntervals, previous.OutputIntervals, maps.Equal) ||
+		!maps.EqualFunc(s.OutputIntervals, previous.OutputIntervals, maps.Equal) || s.hasOtherTakes(previous) ||
 		s.BackupInputRevision != previous.BackupInputRevision || s.SelectionRevision != previous.SelectionRevision ||
 		(previous.Number != 0 && (s.LatencyMs() != previous.LatencyMs() || s.Burst() != previous.Burst()))
 	s.IsDeleted = s.IsDeleted || change.MarkDeleted

@@ -96,7 +96,7 @@ func (s *State) ListOmittedGateways(p *plan.Plan) (ids []string) {
 
 // listReceivingPairs returns api.Stream.Gateways.
 func (s *State) listReceivingPairs(stream *Stream) (pairs map[string][]string) {
-	for _, id := range stream.Spec.Receivers {
+	for _, id := range stream.ListAllReceivers() {
 		if gateways := s.graph.FindGateways(id); len(gateways) > 1 {
 			if pairs == nil {
 				pairs = map[string][]string{}

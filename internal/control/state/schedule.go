@@ -188,6 +188,7 @@ func (s *State) completeOutput(entry *nodeapi.Stream, stream *Stream, node topol
 		entry.BookedStartAt = stream.Spec.StartAt
 	}
 	s.addMoves(entry, stream, node)
+	stream.addTakes(output, node, siteID)
 }
 
 // addMoves gives both gateways of a pair each output that has moved between their keys, and its lease.

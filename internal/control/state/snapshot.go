@@ -171,7 +171,8 @@ func (s *storedStream) decodeLine(graph *topology.Graph) error {
 		}
 		stream.Generations[offset].Plan, s.reservations = analysis.plan, analysis.reservations
 	}
-	if len(stream.Generations) > 1 || stream.Phase == PhasePreempted {
+	stream.updateFloor(graph)
+	if len(stream.Generations) > 1 || stream.Phase == PhasePreempted || len(stream.Takes) > 0 {
 		s.reservations = stream.ComputeReservations(graph)
 	}
 	stream.setDefinition(graph, stream.Definition)

@@ -50,6 +50,8 @@ type Generation struct {
 
 	// analysis is set only in a command, by Command.Analyze.
 	analysis *analysis
+	// floor is derived from the stream's Takes.
+	floor *plan.Floor
 }
 
 // NewGeneration returns a generation with the reservation that this build needs for the payload rate rateBps.
@@ -104,6 +106,10 @@ type Definition struct {
 	EarlierDrainTimeout time.Duration `json:"earlier_drain_timeout,omitempty"`
 	// ChargedTokens names the tokens without selectors against whose max_mbps the stream counts. It is empty below cluster version 4.
 	ChargedTokens []string `json:"charged_tokens,omitempty"`
+	// Takes holds those of this stream's outputs, in order of site and then of time. TakenSites holds the sites at which this
+	// stream is a taker, each with the Take.Links that its plans may use. Both are empty below cluster version 4.
+	Takes      []Take              `json:"takes,omitempty"`
+	TakenSites map[string][]string `json:"taken_sites,omitempty"`
 }
 
 // OutputIntervals holds the intervals that are not zero, by the key of api.StreamSpec.Outputs and then by URL.
@@ -207,7 +213,7 @@ func (s *Stream) ComputeReservations(graph *topology.Graph) plan.Reservations {
 func ListReservedPlans(generations []Generation) []plan.Generation {
 	reserved := make([]plan.Generation, len(generations))
 	for offset, generation := range generations {
-		reserved[offset] = plan.Generation{Plan: generation.Plan, ReservedBps: generation.ReservedBps()}
+		reserved[offset] = plan.Generation{Plan: generation.Plan, ReservedBps: generation.ReservedBps(), Floor: generation.floor}
 	}
 	return reserved
 }

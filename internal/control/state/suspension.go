@@ -27,7 +27,7 @@ func hasSiteLabel(graph *topology.Graph, siteID, selector string) bool {
 // s must be a copy that no state holds yet.
 func (s *Stream) suspendRelabeledReceivers(from, to *topology.Graph) {
 	for _, selector := range s.SuspendedSelectors {
-		for _, id := range SelectSites(to, s.Spec.Receivers, []string{selector}) {
+		for _, id := range SelectSites(to, s.ListAllReceivers(), []string{selector}) {
 			if !hasSiteLabel(from, id, selector) && !slices.Contains(s.SuspendedReceivers, id) {
 				s.SuspendedReceivers = append(slices.Clip(s.SuspendedReceivers), id)
 			}

@@ -66,9 +66,10 @@ func (s *Stream) reindex(from, to *topology.Graph) (*Stream, error) {
 		}
 		stream.Generations[offset].Plan = reindexed
 	}
-	if err := checkGatewayNames(from, to, s.Spec); err != nil {
+	if err := cmp.Or(checkGatewayNames(from, to, s.Spec), checkTakenLinks(from, to, s.Takes)); err != nil {
 		return nil, err
 	}
+	stream.updateFloor(to)
 	stream.addresses, stream.UncoveredArcs = collectAddresses(to, s.Spec), nil
 	for _, previous := range s.UncoveredArcs {
 		if arc, found := to.TranslateArc(from, previous); found {

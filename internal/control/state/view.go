@@ -2,6 +2,8 @@ package state
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -47,6 +49,7 @@ func (s *State) SummarizeWithoutURLs(stream *Stream) api.Stream {
 	}
 	document.Input, document.BackupInput, document.Outputs = "", "", nil
 	document.SuspendedSelectors = stream.SuspendedSelectors
+	document.TakenSites = slices.Sorted(maps.Keys(stream.TakenSites))
 	document.LatencyMs = new(stream.LatencyMs())
 	if document.SourceMode == api.SourceModeMerge && document.MaxSkewMs == nil {
 		document.MaxSkewMs = new(float64(api.DefaultMaxSkewMs))

@@ -139,7 +139,7 @@ func (r *route) update(now monotime.Time) monotime.Time {
 	}
 	primaryDemand, backupDemand := wire.Demand{Active: true}, wire.Demand{Active: true}
 	deadline := monotime.Never
-	needsFeed := !r.stream.IsPublishing()
+	needsFeed := !r.stream.IsPublishing() && !r.stream.hasYielded
 	if !r.entry.Hitless {
 		hasDependents, passed := r.sumChildDemand()
 		r.updateDetour(now, hasDependents && needsFeed)

@@ -144,7 +144,7 @@ func (e *Engine) listUnconfirmed() []nodeapi.StreamGeneration {
 	var unconfirmed []nodeapi.StreamGeneration
 	for _, stream := range e.timers {
 		for _, route := range stream.routes {
-			if stream.output != nil && !route.isConfirmed && !stream.isContribution() {
+			if stream.output != nil && !route.isConfirmed && !stream.hasYielded && !stream.isContribution() {
 				unconfirmed = append(unconfirmed, nodeapi.StreamGeneration{Stream: stream.number, Generation: route.entry.Generation})
 			}
 		}

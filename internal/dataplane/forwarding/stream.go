@@ -56,6 +56,7 @@ type Stream struct {
 	routes         []*route
 	upstreams      []*upstream
 	repair         repairState
+	yieldState
 
 	// earlierEpochs precede previousEpoch, newest first. A source gateway that was absent may return with one of them.
 	earlierEpochs [8]wire.Epoch
@@ -201,6 +202,7 @@ func (s *Stream) handleLinkChange(now monotime.Time, peer *peer) {
 // update brings the subscriptions in line with the demand, runs the stream's
 // timers, and returns the time of the next update.
 func (s *Stream) update(now monotime.Time) monotime.Time {
+	s.updateYield()
 	deadline := getNextIdleTick(now.Add(maxUpdateInterval))
 	for _, upstream := range s.upstreams {
 		upstream.isSubscribed, upstream.isReliedOn, upstream.needsSynchronization = false, false, false

@@ -116,7 +116,7 @@ func (s *Stream) followEpoch(now monotime.Time, upstream *upstream, id wire.Pack
 	isNewTerm := id.Epoch.Supersedes(s.epoch)
 	isObsolete := id.Epoch == s.previousEpoch || (s.epoch.Supersedes(id.Epoch) && slices.Contains(s.earlierEpochs[:], id.Epoch))
 	isSuccessor := !isObsolete && (isNewTerm || upstream.epoch == s.epoch)
-	if !upstream.isSubscribed || s.awaitsOtherPaths(now, upstream, id) || (!isSuccessor && now.Sub(s.receivedAt) < epochTimeout) {
+	if !upstream.isSubscribed || s.precedesYield(id) || s.awaitsOtherPaths(now, upstream, id) || (!isSuccessor && now.Sub(s.receivedAt) < epochTimeout) {
 		return false
 	}
 	if isNewTerm && s.hasPosition(now) {
@@ -144,6 +144,7 @@ func (s *Stream) startEpoch(now monotime.Time, first wire.PacketID) {
 	previous := s.epoch
 	if s.resetEpoch(now, first); s.output != nil {
 		s.output.start(now, first.Sequence, previous)
+		s.wakeYieldingStreams(now)
 	}
 }
 

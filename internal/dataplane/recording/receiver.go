@@ -52,6 +52,8 @@ type Receiver struct {
 	messagesPerPacket float64
 	isSuspended       bool
 	hasHadSpan        bool
+	// hasYielded is set from RecordYield to the next message.
+	hasYielded bool
 	// playsCheckpoint is set if the first span begins with the messages of the previous process.
 	playsCheckpoint bool
 }
@@ -92,6 +94,11 @@ func (r *Receiver) PrefetchMessage() {
 func (r *Receiver) RecordMessage(now monotime.Time, message Message) {
 	departure := max(now, message.PlayoutAt)
 	switch {
+	case r.hasYielded && r.current != nil:
+		r.hasYielded = false
+		r.Stop(departure)
+		r.current = r.log.addEntry(r.template, now)
+		r.startPlaying(now, departure, message)
 	case !r.isOnAir:
 		r.startPlaying(now, departure, message)
 	case r.pendingCause != "" || message.Number != r.latest.Number+1 || message.Position.Epoch != r.latest.Position.Epoch:
@@ -202,6 +209,23 @@ func (r *Receiver) RecordOutputFailure(start, end monotime.Time, lostCount uint6
 func (r *Receiver) RecordNoOutput(start, end monotime.Time, detail string) {
 	r.addOccurrence(occurrence{cause: api.CauseNoOutput, start: start, end: end, detail: detail})
 	r.lacksOutput = true
+}
+
+// RecordYield replaces Sample while the gateway does not receive the stream, because a take has its outputs.
+// The span stays on air without an output, and the next message starts a new one.
+func (r *Receiver) RecordYield(start, end monotime.Time, detail string) {
+	if r.current == nil {
+		return
+	}
+	if !r.isOnAir {
+		r.recordFirstMessage(start, start)
+	}
+	r.setSilentSince(0)
+	r.excludedTime += end.Sub(max(r.lastArrival, r.firstArrival))
+	r.lastArrival = end
+	r.lastDeparture = end
+	r.hasYielded = true
+	r.RecordNoOutput(start, end, detail)
 }
 
 // IsPlaying reports whether messages are flowing, and the first of them has left the playout buffer.

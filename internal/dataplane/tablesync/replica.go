@@ -3,9 +3,8 @@
 // A Replica holds the node's own table and a sealed copy of each neighbour's. It gets
 // them from a manager's watch (watch.go), from the disk (saved.go) and from the
 // neighbours (exchange.go), decides whether the node is current (query.go), and says
-// what the node must install (install.go) and when (clock.go, bookings.go).
-// A Port connects it to the forwarding
-// engine, and holds a gateway's inputs and outputs while it is not current.
+// what the node must install (install.go) and when (clock.go, bookings.go, takes.go).
+// A Port connects it to the forwarding engine, and holds a gateway's inputs and outputs while it is not current.
 //
 // The package does no I/O and reads no clock. No method is safe for concurrent use,
 // but a Replica and its Port may run on different goroutines.
@@ -72,6 +71,7 @@ type Replica struct {
 	query     query
 	clock     managerClock
 	schedule  bookingSchedule
+	takes     takeSchedule
 
 	// neighbors has each node to which a channel is open, in the order of opening.
 	neighbors      []*neighbor
@@ -132,6 +132,7 @@ func (r *Replica) Step(now monotime.Time) Output {
 	}
 	r.output.Deadline = r.computeStatusDeadline(now)
 	r.applyBookings(now)
+	r.applyTakes(now)
 	for _, neighbor := range r.neighbors {
 		neighbor.isStatusDue = neighbor.isStatusDue || isStatusDue
 		r.pollNeighbor(now, neighbor)

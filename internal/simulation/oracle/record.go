@@ -74,6 +74,9 @@ type Stream struct {
 	// StartAt is zero, and EndAt is Never, unless the create has booked them.
 	StartAt, EndAt time.Duration
 	TakesOutputs   bool
+	// SwitchesAtReceiver is set for a take by a running stream. Create and Delete are then the take and its release,
+	// and they and the booked times apply to when a message arrives at the site.
+	SwitchesAtReceiver bool
 	// MaxLatency is the highest latency in any answer.
 	MaxLatency time.Duration
 	EndChanges []EndChange

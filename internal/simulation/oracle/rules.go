@@ -115,7 +115,15 @@ func (r *outputRules) mayAccept(s *Stream, sentAt time.Duration) bool {
 			endAt = change.EndAt
 		}
 	}
-	return interval{max(s.Create.SentAt, s.StartAt) - tolerance, min(endAt, s.Delete.AnsweredAt) + tolerance}.contains(sentAt)
+	return interval{max(s.Create.SentAt, s.StartAt) - tolerance - s.getMaxTransitTime(), min(endAt, s.Delete.AnsweredAt) + tolerance}.contains(sentAt)
+}
+
+// getMaxTransitTime returns by how much the sending of a message can precede the instant to which the stream's times apply.
+func (s *Stream) getMaxTransitTime() time.Duration {
+	if s.SwitchesAtReceiver {
+		return maxGap
+	}
+	return 0
 }
 
 func (r *outputRules) isBlackedOut(stream *Stream, delivery Delivery) bool {
@@ -159,6 +167,7 @@ func (r *outputRules) isOnAir(stream *Stream, at time.Duration) bool {
 		}
 	}
 	lifetime := interval{max(stream.StartAt, r.computeReadyTime(stream, stream.Create, ActivationTime)), min(endAt, stream.Delete.SentAt)}
+	lifetime.end -= stream.getMaxTransitTime()
 	return lifetime.contains(at) && !slices.ContainsFunc(stream.Blackouts, func(b *Blackout) bool {
 		return slices.Contains(b.Outputs, r.output) && interval{b.Stop.SentAt - r.maxDelay, r.computeReadyTime(stream, b.Resume, b.SetupTime)}.contains(at)
 	})

@@ -69,7 +69,7 @@ func (s *Server) getLineup(ctx context.Context, input *getLineupInput) (api.Line
 	limits := getScope(ctx, cluster.State)
 	for _, stream := range cluster.State.ListStreams() {
 		// An entry is a whole specification, which the token may apply only to a stream that it controls.
-		if label.MatchAll(stream.Spec.Labels, input.Labels) && limits.ControlsStream(stream.ID, &stream.Spec) {
+		if label.MatchAll(stream.Spec.Labels, input.Labels) && limits.ControlsStream(stream.ID, &stream.Definition) {
 			exported.Streams = append(exported.Streams, admission.ExportStream(cluster.State, stream, redact))
 		}
 	}

@@ -79,6 +79,7 @@ func NewServer(config Config) *Server {
 func (s *Server) registerRoutes() {
 	s.registerStreamRoutes()
 	s.registerLineupRoutes()
+	s.registerTakeRoutes()
 	s.registerNetworkRoutes()
 	s.registerCircuitRoutes()
 	s.registerTokenRoutes()

@@ -20,7 +20,7 @@ func (r *Receiver) AppendCheckpoint(checkpoint *pipeline.Checkpoint) {
 		next = streampos.New(uint32(r.forwarder.GetEpoch()), 0)
 	}
 	outputs := r.listOwnOutputs()
-	if len(outputs) == 0 || next.Epoch == 0 || r.isSuspended {
+	if len(outputs) == 0 || next.Epoch == 0 || r.isSuspended || r.forwarder.HasYielded() {
 		return
 	}
 	saved := pipeline.StreamCheckpoint{
@@ -48,7 +48,9 @@ func (r *Receiver) buildEndedEntry(outputs []*Interval) *nodeapi.Stream {
 	for _, output := range outputs {
 		if !output.IsOver {
 			entry.URLs = append(entry.URLs, output.URL)
-			entry.Intervals[output.URL] = nodeapi.OutputInterval{Start: output.start, TakeRank: output.TakeRank}
+			entry.Intervals[output.URL] = nodeapi.OutputInterval{
+				Start: output.start, TakeRank: output.TakeRank >> 32, Subrank: uint32(output.TakeRank),
+			}
 		}
 	}
 	return &nodeapi.Stream{

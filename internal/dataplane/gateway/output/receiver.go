@@ -150,7 +150,7 @@ func (r *Receiver) configureIntervals(now monotime.Time, entry *nodeapi.Output) 
 		output.IsOver = output.IsOver || output.isIdle()
 		output.takenAt = interval.TakenAt
 		r.marks.LatestStart = max(r.marks.LatestStart, output.start, interval.Move.At)
-		r.configureTake(now, output, interval.TakeRank, entry.Latency)
+		r.configureTake(now, output, interval.GetRank(), entry.Latency)
 	}
 }
 
@@ -287,6 +287,7 @@ func (r *Receiver) skipTo(now monotime.Time, position streampos.Position, discon
 		r.playout.ResetClock()
 		r.notifyOutputs(now, driver.EventSourceRestart)
 	case forwarding.ReasonJoined:
+		r.playout.ResetClock()
 		r.notifyOutputs(now, driver.EventJoin)
 	default:
 		r.notifyOutputs(now, driver.EventLoss)

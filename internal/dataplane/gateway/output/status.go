@@ -32,6 +32,9 @@ func (r *Receiver) Measure(now monotime.Time) api.ReceiverStatus {
 		MaxGapMs: float64(r.maxGap.Microseconds()) / 1000, LateCount: r.playout.Counters().LateCount,
 		LowestCleanLatencyMs: math.Ceil(r.playout.Counters().MaxTransitTime.Seconds() * 1000),
 	}
+	if r.forwarder.HasYielded() { // Its outputs tell why it has no messages.
+		status.State = api.EndpointOnAir
+	}
 	failure := r.unpackErr
 	var outputDropCount uint64
 	for _, output := range r.ListOutputs() {
@@ -127,8 +130,12 @@ func (r *Receiver) sample(now monotime.Time) {
 	if r.drain.hasEndSignal && r.stream.HasEnded {
 		recorder.Drain(now)
 	}
-	recorder.Sample(now)
 	start := max(r.set.sampledAt, recorder.createdAt)
+	if r.forwarder.HasYielded() && !r.hasMessages() {
+		recorder.RecordYield(start, now, "a take has its outputs")
+		return
+	}
+	recorder.Sample(now)
 	messageCount := pipeline.TakeIncrease(&recorder.sampledMessageCount, recorder.GetTotals().MessageCount)
 	if dropCount := pipeline.TakeIncrease(&recorder.sampledDropCount, r.playout.Counters().DropCount); dropCount > 0 {
 		recorder.RecordOutputFailure(start, now, dropCount, "the playout buffer was full")

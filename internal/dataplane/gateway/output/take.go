@@ -196,7 +196,7 @@ func (r *Receiver) cutIfDue(now monotime.Time, output *Interval) {
 // sumTakeRanks changes with each new take of outputs, so a claim for an earlier one does not match.
 func sumTakeRanks(outputs []*Interval) (sum uint32) {
 	for _, output := range outputs {
-		sum += uint32(output.TakeRank)
+		sum += uint32(output.TakeRank>>32) + uint32(output.TakeRank) // see nodeapi.OutputInterval.GetRank
 	}
 	return sum
 }

@@ -1,0 +1,136 @@
+package tablesync
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// takeSchedule starts and ends the takes of a gateway without a manager (P4). It rewrites the updates that
+// bookingSchedule leaves, so the gateway sees a take as a stream that gets another stream's outputs at a higher rank.
+type takeSchedule struct {
+	// entries holds the unmodified entries that have an Output, and rewritten their installed values
+	// where those differ. Both are keyed by stream number.
+	entries, rewritten map[uint32]*nodeapi.Stream
+	// loans is in order of their starts.
+	loans []*loan
+	// isActive is false while no entry has a take or is on demand.
+	isActive bool
+}
+
+// loan is a take that has started at this gateway, and has not played out.
+type loan struct {
+	nodeapi.Take
+	// owner is the number of the stream that has the outputs.
+	owner     uint32
+	startedAt monotime.Time
+	// endedAt is monotime.Never while the take lasts.
+	endedAt monotime.Time
+	// isLate is set if the take was already old at startedAt, as after a restart.
+	isLate bool
+}
+
+func (r *Replica) applyTakes(now monotime.Time) {
+	s := &r.takes
+	if !r.config.IsGateway {
+		return
+	}
+	s.recordEntries(r.output.Update)
+	if !s.isActive {
+		return
+	}
+	managerTime := r.clock.getTime(now)
+	deadline := s.updateLoans(now, managerTime)
+	next, lendAt := s.rewriteEntries(now)
+	r.output.Deadline = min(r.output.Deadline, deadline, lendAt)
+	update := cmp.Or(r.output.Update, &nodeapi.Update{Position: r.installed.position})
+	s.installRewritten(update, next)
+	if len(update.Streams) > 0 {
+		r.output.Update = update
+	}
+}
+
+// recordEntries accepts nil.
+func (s *takeSchedule) recordEntries(update *nodeapi.Update) {
+	if update == nil {
+		return
+	}
+	if update.Snapshot || s.entries == nil {
+		s.entries = map[uint32]*nodeapi.Stream{}
+	}
+	for _, number := range update.RemovedStreams {
+		delete(s.entries, number)
+	}
+	for _, entry := range update.Streams {
+		delete(s.entries, entry.Number)
+		if entry.Output != nil {
+			s.entries[entry.Number] = &entry
+			s.isActive = s.isActive || needsRewriting(&entry)
+		}
+	}
+}
+
+func needsRewriting(entry *nodeapi.Stream) bool {
+	return entry.Output.IsOnDemand || len(entry.Output.Takes) > 0
+}
+
+func (s *takeSchedule) isOnAir(number uint32) bool {
+	entry := s.entries[number]
+	return entry != nil && !entry.IsScheduled && !entry.IsDeleted
+}
+
+// updateLoans starts and ends the loans, and returns when it must run again.
+func (s *takeSchedule) updateLoans(now monotime.Time, managerTime time.Time) monotime.Time {
+	deadline := monotime.Never
+	due := map[uint32]nodeapi.Take{}
+	for number, entry := range s.entries {
+		for _, take := range entry.Output.Takes {
+			if take.IsDue(managerTime) && s.isOnAir(number) && s.isOnAir(take.Stream) {
+				due[number] = take
+			}
+			for _, changeAt := range [...]time.Time{take.StartAt, take.EndAt} {
+				if changeAt.After(managerTime) {
+					deadline = min(deadline, now.Add(min(changeAt.Sub(managerTime), statusInterval)))
+				}
+			}
+		}
+	}
+	for _, l := range s.loans {
+		if l.endedAt != monotime.Never {
+			continue
+		}
+		if take := due[l.owner]; take.Stream == l.Stream {
+			delete(due, l.owner) // Consecutive takes by one stream need no cut.
+		} else {
+			l.endedAt = now
+		}
+	}
+	for _, number := range slices.Sorted(maps.Keys(due)) {
+		isLate := managerTime.Sub(due[number].StartAt) > nodeapi.MaxClockError
+		s.loans = append(s.loans, &loan{Take: due[number], owner: number, startedAt: now, endedAt: monotime.Never, isLate: isLate})
+	}
+	s.loans = slices.DeleteFunc(s.loans, func(l *loan) bool {
+		return s.entries[l.owner] == nil || s.entries[l.Stream] == nil || s.computeReturnTime(l) <= now
+	})
+	for _, l := range s.loans {
+		deadline = min(deadline, s.computeReturnTime(l))
+	}
+	return deadline
+}
+
+// computeBufferTime returns how long a message of the taker stays in the playout buffer.
+func computeBufferTime(taker *nodeapi.Output) time.Duration {
+	return max(taker.TakeLatency-taker.PathDelay, 0)
+}
+
+// computeReturnTime returns when the taker has played what arrived during l.
+func (s *takeSchedule) computeReturnTime(l *loan) monotime.Time {
+	if l.endedAt == monotime.Never {
+		return monotime.Never
+	}
+	return l.endedAt.Add(computeBufferTime(s.entries[l.Stream].Output))
+}

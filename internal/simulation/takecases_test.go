@@ -1,0 +1,153 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
+)
+
+// runRegions runs test for single gateways and for pairs, at a low and a high latency.
+func runRegions(t *testing.T, test func(r *region)) {
+	for _, hasPairs := range []bool{false, true} {
+		for _, latencyMs := range []float64{150, 1200} {
+			t.Run(fmt.Sprintf("pairs=%v,latency_ms=%v", hasPairs, latencyMs), func(t *testing.T) {
+				t.Parallel()
+				r := startRegion(t, regionOptions{eastCount: 4, hasPairs: hasPairs, networkLatencyMs: latencyMs, gameLatencyMs: latencyMs})
+				test(r)
+				r.checkBystanders()
+			})
+		}
+	}
+}
+
+func (r *region) checkEast(expected ...string) {
+	r.Helper()
+	for _, id := range r.eastIDs {
+		r.checkOutput(id, maxTakePause, expected...)
+	}
+}
+
+func TestTakeSwitches120SitesOnCircuitsThatHoldOneFeed(t *testing.T) {
+	t.Parallel()
+	r := startRegion(t, regionOptions{eastCount: 120, networkLatencyMs: 400, gameLatencyMs: 400})
+	addition := admission.UpdateStream{ID: "game", Patch: api.StreamPatch{AddReceivers: []string{"east0"}}}
+	if err := r.network.Submit(addition); !api.IsProblem(err, api.ProblemRefused) {
+		t.Fatalf("a second feed for a circuit returned %v, expected a refusal", err)
+	}
+	var requestTimes []time.Duration
+	for _, request := range []admission.Request{newTake("game", "region=east"), admission.ReleaseStream{ID: "game"}} {
+		requestTimes = append(requestTimes, r.network.Elapsed())
+		r.sendRequest(request)
+		r.network.Run(1500 * time.Millisecond)
+	}
+	var longestPause, longestDelay time.Duration
+	for _, id := range r.eastIDs {
+		starts, pause := r.checkOutput(id, maxTakePause, "network", "game", "network")
+		longestPause = max(longestPause, pause)
+		longestDelay = max(longestDelay, starts[1].At-requestTimes[0], starts[2].At-requestTimes[1])
+	}
+	t.Logf("the last decoder switched %v after the request, with a latency of 400 ms; the longest pause was %v", longestDelay, longestPause)
+	if longestDelay > time.Second {
+		t.Errorf("a site switched after %v, expected at most 1 s", longestDelay)
+	}
+	r.checkBystanders()
+}
+
+func TestTakeAndReleaseOfSomeSites(t *testing.T) {
+	runRegions(t, func(r *region) {
+		r.sendRequest(newTake("game", "region=east"))
+		r.network.Run(3 * time.Second)
+		r.sendRequest(admission.ReleaseStream{ID: "game", Spec: api.ReleaseSpec{Receivers: r.eastIDs[:1]}})
+		r.network.Run(6 * time.Second)
+		r.checkOutput(r.eastIDs[0], maxTakePause, "network", "game", "network")
+		r.checkOutput(r.eastIDs[1], maxTakePause, "network", "game")
+		r.sendRequest(admission.ReleaseStream{ID: "game"})
+		r.network.Run(6 * time.Second)
+		r.checkEast("network", "game", "network")
+		game, network := r.network.State().FindStream("game"), r.network.State().FindStream("network")
+		if receivers := game.Base().Plan.ListReceivers(r.network.graph); len(receivers) != 1 || len(game.TakenSites)+len(network.Takes) > 0 || !game.IsActive {
+			r.Errorf("after the release, game has the receivers %v and the sites %v, and network the takes %v", receivers, game.TakenSites, network.Takes)
+		}
+	})
+}
+
+func TestBookedTakesRunWithoutManagers(t *testing.T) {
+	runRegions(t, func(r *region) {
+		r.createStream("news", "studio", r.network.State().FindStream("game").LatencyMs(), "monitor")
+		startAt := r.network.Elapsed() + 2*time.Second
+		game, news := newTake("game", "region=east"), newTake("news", "region=east")
+		game.Spec.StartAt, game.Spec.EndAt = convertToWallClock(startAt), convertToWallClock(startAt+6*time.Second)
+		news.Spec.StartAt, news.Spec.EndAt = convertToWallClock(startAt+2*time.Second), convertToWallClock(startAt+4*time.Second)
+		r.sendRequest(game)
+		r.sendRequest(news)
+		r.network.KillManager()
+		r.network.Run(11 * time.Second)
+		for _, id := range r.eastIDs {
+			starts, _ := r.checkOutput(id, maxTakePause, "network", "game", "news", "game", "network")
+			for index, start := range starts[1:] {
+				expected := startAt + time.Duration(index)*2*time.Second
+				if sentAt := start.Programme.SentAt[start.Index]; (sentAt - expected).Abs() > 100*time.Millisecond {
+					r.Errorf("%s switched to %v, expected a message that was sent at about %v", id, start, expected)
+				}
+			}
+		}
+	})
+}
+
+func TestShortTakeAndAnImmediateSecondOne(t *testing.T) {
+	runRegions(t, func(r *region) {
+		for range 2 {
+			r.sendRequest(newTake("game", "region=east"))
+			r.network.Run(400 * time.Millisecond)
+			r.sendRequest(admission.ReleaseStream{ID: "game"})
+			r.sendRequest(newTake("game", "region=east"))
+			r.network.Run(2500 * time.Millisecond)
+			r.sendRequest(admission.ReleaseStream{ID: "game"})
+			r.network.Run(2 * time.Second)
+		}
+		r.checkEast("network", "game", "network", "game", "network", "game", "network", "game", "network")
+	})
+}
+
+func TestDeletedTakerReturnsTheOutputs(t *testing.T) {
+	runRegions(t, func(r *region) {
+		r.createStream("news", "studio", r.network.State().FindStream("game").LatencyMs(), "monitor")
+		r.sendRequest(newTake("news", "region=east"))
+		r.network.Run(2 * time.Second)
+		r.sendRequest(admission.DeleteStream{ID: "news"})
+		r.network.Run(4 * time.Second)
+		r.checkEast("network", "news", "network")
+		if takes := r.network.State().FindStream("network").Takes; len(takes) > 0 {
+			r.Errorf("the takes %v have outlasted their taker", takes)
+		}
+	})
+}
+
+// A lost cancellation would leave both streams on the circuit, which the check of the guarantees finds.
+func TestTakeOnLossyCircuits(t *testing.T) {
+	t.Parallel()
+	r := startRegion(t, regionOptions{eastCount: 20, networkLatencyMs: 600, gameLatencyMs: 600})
+	setUplinkLoss := func(percent float64) {
+		for _, id := range r.eastIDs {
+			for _, neighbor := range r.network.graph.Neighbors(r.network.getNode(id).index) {
+				r.network.arcs[neighbor.Arc].SetConditions(wan.Conditions{LossPercent: percent})
+			}
+		}
+	}
+	take, startAt := newTake("game", "region=east"), r.network.Elapsed()+time.Second
+	take.Spec.StartAt, take.Spec.EndAt = convertToWallClock(startAt), convertToWallClock(startAt+2*time.Second)
+	r.sendRequest(take)
+	r.network.Run(startAt - r.network.Elapsed())
+	for range 2 {
+		setUplinkLoss(30)
+		r.network.Run(40 * time.Millisecond)
+		setUplinkLoss(0)
+		r.network.Run(1960 * time.Millisecond)
+	}
+	r.checkEast("network", "game", "network")
+	r.checkBystanders()
+}
