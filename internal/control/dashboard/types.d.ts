@@ -103,6 +103,7 @@ interface Stream {
   receivers: string[];
   suspended_receivers?: string[];
   suspended_selectors?: string[];
+  taken_sites?: string[];
   gateways?: Record<string, string[]>;
   rate_mbps: number;
   mode: string;
@@ -136,6 +137,34 @@ interface Stream {
 interface StreamDeletion {
   streams: Stream[];
   selection: string;
+}
+
+interface Take {
+  site: string;
+  from: string;
+  start_at: string;
+  end_at?: string;
+  start_pause_ms: number;
+  return_pause_ms: number;
+}
+
+interface TakeResult {
+  takes: Take[];
+  skipped_sites?: string[];
+}
+
+interface Output {
+  site: string;
+  gateway?: string;
+  url: string;
+  stream: string;
+  carries?: string;
+  suspended?: boolean;
+  next?: { at: string; stream?: string }[];
+}
+
+interface OutputList {
+  outputs: Output[];
 }
 
 interface Lineup {

@@ -7,6 +7,7 @@ import { getDrainKey } from "./network.js";
 import {
   buildCreateForm, buildDeleteByLabelForm, buildDeleteForm, buildEditForm, buildExtendForm, buildResumeForm, buildSuspendForm, buildSwitchForm,
 } from "./stream-forms.js";
+import { buildReleaseForm, buildTakeForm } from "./takes.js";
 
 /**
  * @param {DOMStringMap} attributes the button's data attributes
@@ -29,6 +30,8 @@ export function openActionForm({ action = "", argument = "" }, details, network,
     "switch-input": () => stream && buildSwitchForm(stream),
     suspend: () => stream && buildSuspendForm(stream, argument),
     resume: () => stream && buildResumeForm(stream, argument),
+    take: () => stream && buildTakeForm(stream),
+    release: () => stream && buildReleaseForm(stream, argument),
     "delete-stream": () => stream && buildDeleteForm(stream),
     drain: () => details && buildDrainForm(details),
     "change-drain": () => details && drain && buildChangeDrainForm(details, drain),

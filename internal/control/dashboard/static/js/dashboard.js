@@ -16,6 +16,7 @@ import { applyScope } from "./scope.js";
 import { formatFragment, getTarget, getView, listAvailableViews, selectTarget, viewNames } from "./selection.js";
 import { pageSize, renderStreams } from "./streams.js";
 import { renderConnectionError, renderSummary } from "./summary.js";
+import { readOutputs, renderOutputs } from "./takes.js";
 import { readHistory, renderTimeline } from "./timeline.js";
 import { openManager, signOut } from "./token.js";
 
@@ -56,7 +57,9 @@ export class Dashboard {
   #history = new Poller({
     elementId: "timeline-view", intervalMs: 2000, readValue: readHistory, renderValue: () => renderTimeline(this.#history.value, this.#network.value),
   });
-  #pollers = [this.#overview, this.#network, this.#details, this.#events, this.#schedule, this.#history];
+  /** @type {Poller<OutputList>} */
+  #outputs = new Poller({ elementId: "outputs-view", intervalMs: 2000, readValue: readOutputs, renderValue: () => renderOutputs(this.#outputs.value) });
+  #pollers = [this.#overview, this.#network, this.#details, this.#events, this.#schedule, this.#history, this.#outputs];
 
   constructor() {
     /** @type {[ids: string[], eventType: string, handleEvent: (value: string) => void][]} */
@@ -69,6 +72,7 @@ export class Dashboard {
       [["schedule-hours", "schedule-from"], "change", () => this.#schedule.resetValue()],
       [["timeline-minutes", "timeline-to"], "change", () => this.#history.resetValue()],
       [["timeline-stream"], "change", (id) => selectTarget({ kind: "stream", id })],
+      [["outputs-site"], "change", () => this.#outputs.resetValue()],
       [["sign-out"], "click", () => signOut("")],
     ];
     for (const [ids, eventType, handleEvent] of listeners) {
@@ -128,7 +132,7 @@ export class Dashboard {
     getElement("details").hidden = target === null;
     getElement("what-if", HTMLInputElement).value = target?.kind === "failure" ? target.id : "";
     getElement("timeline-stream", HTMLInputElement).value = target?.kind === "stream" ? target.id : "";
-    [this.#details, this.#schedule, this.#history].forEach((poller) => poller.resetValue());
+    [this.#details, this.#schedule, this.#history, this.#outputs].forEach((poller) => poller.resetValue());
     this.#renderOverview();
     this.#renderNetworkTables();
   }

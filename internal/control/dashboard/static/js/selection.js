@@ -4,7 +4,7 @@ import { isSelective } from "./scope.js";
 
 /** @type {Target["kind"][]} */
 const targetKinds = ["stream", "node", "link", "group", "failure"];
-export const viewNames = ["map", "network", "schedule", "timeline"];
+export const viewNames = ["map", "network", "schedule", "timeline", "outputs"];
 
 /** @returns {Target | null} */
 export function getTarget() {

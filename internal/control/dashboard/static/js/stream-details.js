@@ -3,7 +3,7 @@
 import {
   createActionButton, createBadge, createConditionList, createElement, createNote, createPropertyList, createReference, createRow, createTable, listReferences,
 } from "./dom.js";
-import { compareIds, formatPairs, formatPeriod, formatRate, getOwnValue, joinParts, localizeTimes } from "./format.js";
+import { compareIds, formatIds, formatPairs, formatPeriod, formatRate, getOwnValue, joinParts, localizeTimes } from "./format.js";
 
 /** Bounds the time to render. The receivers that need attention come first. */
 const maxReceiverCount = 200;
@@ -22,6 +22,8 @@ export function describeStream(assessment) {
   return [
     createElement("p", [
       createActionButton("edit-stream", "Edit"),
+      createActionButton("take", "Take"),
+      stream.taken_sites ? createActionButton("release", "Release") : "",
       ...(isShared ? [] : [
         stream.end_at ? createActionButton("extend-stream", "Extend") : "",
         stream.backup_source && stream.source_mode !== "merge" ? createActionButton("switch-input", "Switch input") : "",
@@ -43,6 +45,7 @@ export function describeStream(assessment) {
         stream.max_latency_ms && `at most ${stream.max_latency_ms} ms`, stream.source_mode === "merge" && `merged inputs with a skew of at most ${stream.max_skew_ms} ms`,
       ]),
       Priority: joinParts([stream.priority, stream.preemptible && "preemptible"]),
+      "Takes sites": stream.taken_sites && createReference("stream", stream.id, formatIds(stream.taken_sites), "outputs"),
       "Suspended labels": stream.suspended_selectors?.join(", "),
       "Exposed to": listReferences("failure", stream.exposed_failures),
       Labels: formatPairs(stream.labels),
