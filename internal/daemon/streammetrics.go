@@ -54,9 +54,14 @@ func writeTransportMetrics(metrics chan<- prometheus.Metric, totals []gateway.St
 			continue
 		}
 		seriesCount += count
+		// An invalid PAT may repeat a number, and a repeated series would fail the whole scrape.
+		programmeRatesBps := map[uint16]int64{}
 		for _, programme := range stream.Programmes {
-			samples.labels = prometheus.Labels{"stream": input.StreamID, "role": input.Role, "programme": fmt.Sprint(programme.Number)}
-			samples.writeGauge("gateway_programme_bytes_per_second", "Rate of a programme's elementary streams.", float64(programme.RateBps)/8)
+			programmeRatesBps[programme.Number] += programme.RateBps
+		}
+		for number, rateBps := range programmeRatesBps {
+			samples.labels = prometheus.Labels{"stream": input.StreamID, "role": input.Role, "programme": fmt.Sprint(number)}
+			samples.writeGauge("gateway_programme_bytes_per_second", "Rate of a programme's elementary streams.", float64(rateBps)/8)
 		}
 		for _, pid := range stream.PIDs {
 			samples.labels = prometheus.Labels{"stream": input.StreamID, "role": input.Role, "pid": fmt.Sprint(pid.PID), "content": string(pid.Content)}

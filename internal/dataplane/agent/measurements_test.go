@@ -58,3 +58,26 @@ func TestReportHasOnlyTheReceiversThatChanged(t *testing.T) {
 		}
 	}
 }
+
+func TestFiguresOfAnSRTConnectionAreReportedOnlyWhenTheyMatter(t *testing.T) {
+	start := time.Unix(1e9, 0)
+	newStatus := func(connection api.SRTConnection) api.ReceiverStatus {
+		return api.ReceiverStatus{Outputs: []api.OutputStatus{{SRTConnections: []api.SRTConnection{connection}}}}
+	}
+	sent := sentReceiver{status: newStatus(api.SRTConnection{Peer: "a", RoundTripMs: 40}), measuredAt: start}
+	for name, test := range map[string]struct {
+		connection api.SRTConnection
+		age        time.Duration
+		isReported bool
+	}{
+		"similar round trip":      {api.SRTConnection{Peer: "a", RoundTripMs: 44}, time.Hour, false},
+		"longer round trip":       {api.SRTConnection{Peer: "a", RoundTripMs: 60}, connectionReportInterval, true},
+		"retransmission, at once": {api.SRTConnection{Peer: "a", RoundTripMs: 40, RetransmissionCount: 1}, time.Second, false},
+		"retransmission, later":   {api.SRTConnection{Peer: "a", RoundTripMs: 40, RetransmissionCount: 1}, connectionReportInterval, true},
+		"another peer":            {api.SRTConnection{Peer: "b", RoundTripMs: 40}, time.Second, true},
+	} {
+		if sent.isEquivalent(start.Add(test.age), new(newStatus(test.connection))) == test.isReported {
+			t.Errorf("%s: expected a report: %v", name, test.isReported)
+		}
+	}
+}
