@@ -79,7 +79,22 @@ interface Plan {
   backup_links: Record<string, string>;
 }
 
+interface TransportStream {
+  programmes?: { number: number; pmt_pid: number; pcr_pid?: number; pids?: number[]; rate_bps: number }[];
+  pids?: { pid: number; content: string; stream_type?: number; scrambled?: boolean; rate_bps: number }[];
+  omitted_count?: number;
+}
+
+interface SRTConnection {
+  peer: string;
+  round_trip_ms: number;
+  retransmission_count: number;
+  drop_count: number;
+}
+
 interface InputStatus {
+  transport_stream?: TransportStream;
+  srt_connection?: SRTConnection;
   skew_ms?: number;
   standby?: boolean;
   sender?: string;
@@ -93,7 +108,7 @@ interface ReceiverStatus {
   repair_count: number;
   discontinuity_count: number;
   max_gap_ms: number;
-  outputs?: { url: string; standby?: boolean; taken_by?: string; drop_count: number }[];
+  outputs?: { url: string; standby?: boolean; taken_by?: string; drop_count: number; srt_connections?: SRTConnection[] }[];
 }
 
 interface Stream {
@@ -192,6 +207,8 @@ interface Drain {
   start_at?: string;
   end_at?: string;
   safe_to_power_off: boolean;
+  /** The page sets this when its copy is out of date. */
+  isStale?: boolean;
   moving_streams: string[];
   exposed_streams: string[];
   blocked_streams: string[];

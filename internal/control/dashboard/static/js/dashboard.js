@@ -91,12 +91,23 @@ export class Dashboard {
       if (!document.hidden) {
         this.#pollers.forEach((poller) => poller.handleTick());
         renderConnectionError(this.#overview);
+        this.#markStaleDrains();
       }
     };
     this.#applyFragment();
     handleTick();
     setInterval(handleTick, tickIntervalMs);
     document.addEventListener("visibilitychange", handleTick);
+  }
+
+  /** A drain may have ended since the manager's last answer, so its target is no longer known to be safe to power off. */
+  #markStaleDrains() {
+    const overview = this.#overview.value;
+    if (overview && this.#overview.isStale() && overview.drains.some(({ isStale }) => !isStale)) {
+      overview.drains = overview.drains.map((drain) => ({ ...drain, isStale: true }));
+      this.#renderOverview();
+      this.#renderNetwork();
+    }
   }
 
   /** @param {DOMStringMap} attributes */

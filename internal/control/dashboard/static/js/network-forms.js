@@ -53,8 +53,10 @@ export function buildUndrainForm(target, drain) {
  * @param {Link} link
  * @returns {import("./dialog.js").ChangeForm<Derating>}
  */
-export function buildDerateForm({ id, a, b }) {
+export function buildDerateForm({ id, a, b, a_to_b, b_to_a }) {
+  const [capacity_mbps, reverse_capacity_mbps] = [a_to_b, b_to_a].map((arc) => (arc.derated_bps ?? arc.capacity_bps) / 1e6);
   return {
+    values: (a_to_b.derated_bps ?? b_to_a.derated_bps) ? { capacity_mbps, reverse_capacity_mbps } : {},
     title: `Derate ${id}`, submitLabel: "Derate", explanation: "Streams move off the link until the others fit this capacity.",
     fields: [
       { name: "capacity_mbps", label: `${a} → ${b} (Mbit/s)`, type: "number", isRequired: true },

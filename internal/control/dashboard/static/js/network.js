@@ -116,7 +116,7 @@ export function assessDrain(drain) {
   if (!drain.drained) {
     return { kind: "drain booked", severity: drain.blocked_streams.length > 0 ? "warning" : "neutral", reason };
   }
-  if (!hasQuorum) {
+  if (!hasQuorum || drain.isStale) {
     return { kind: "draining, progress unknown", severity: "unknown" };
   }
   return drain.safe_to_power_off

@@ -4,6 +4,7 @@ import {
   createActionButton, createBadge, createConditionList, createElement, createNote, createPropertyList, createReference, createRow, createTable, listReferences,
 } from "./dom.js";
 import { compareIds, formatIds, formatPairs, formatPeriod, formatRate, getOwnValue, joinParts, localizeTimes } from "./format.js";
+import { createTransportTables, formatSRTConnection } from "./transport.js";
 
 /** Bounds the time to render. The receivers that need attention come first. */
 const maxReceiverCount = 200;
@@ -51,6 +52,8 @@ export function describeStream(assessment) {
       Labels: formatPairs(stream.labels),
     }),
     createReceiverTable(assessment),
+    createTransportTables("Input", stream.input_status?.transport_stream),
+    createTransportTables("Backup", stream.backup_input_status?.transport_stream),
   ];
 }
 
@@ -69,6 +72,7 @@ function describeInput(source, url, status, condition) {
   return [
     condition ? createBadge(condition.severity, condition.kind) : "", status?.standby ? createBadge("neutral", "standby") : "",
     `${source}, ${url ?? "native protocol"}`, createNote(joinParts([condition?.reason, ...measurements])),
+    status?.srt_connection ? createNote(formatSRTConnection(status.srt_connection)) : "",
   ];
 }
 
@@ -102,9 +106,10 @@ function createReceiverTable({ stream, row, receivers }) {
  */
 function describeGateway(stream, site, gateway, condition) {
   const status = ["gateway-down", "unreachable"].includes(condition?.kind ?? "") ? undefined : getOwnValue(stream.receiver_status, gateway);
-  const outputs = status?.outputs?.map(({ url, standby, taken_by, drop_count }) => joinParts([
-    url, standby && "standby", taken_by && `taken by ${taken_by}`, drop_count && `${drop_count} dropped`,
-  ])) ?? [...new Set([site, gateway])].flatMap((key) => getOwnValue(stream.outputs, key) ?? []);
+  const outputs = status?.outputs?.flatMap(({ url, standby, taken_by, drop_count, srt_connections = [] }) => [
+    joinParts([url, standby && "standby", taken_by && `taken by ${taken_by}`, drop_count && `${drop_count} dropped`]),
+    ...srt_connections.map(formatSRTConnection),
+  ]) ?? [...new Set([site, gateway])].flatMap((key) => getOwnValue(stream.outputs, key) ?? []);
   const measurements = status && joinParts([
     formatRate(status.rate_bps), `longest gap ${Math.round(status.max_gap_ms)} ms`,
     status.repair_count && `${status.repair_count} repairs`, status.discontinuity_count && `${status.discontinuity_count} discontinuities`,

@@ -85,7 +85,7 @@ export function buildEditForm(stream, nodes) {
   return {
     title: `Edit ${stream.id}`, submitLabel: "Apply", explanation: "Only what you edit is sent. A URL that you edit needs its secrets again.",
     fields: streamFields.filter(({ name }) => !immutableFieldNames.includes(name)), values: stream, omitsUnchanged: true,
-    describePreview: describeFit, describeResult: describeDisplacement,
+    describePreview: (updated) => [describeFit(updated), ...listReplacedOutputs(stream, updated)].join("\n"), describeResult: describeDisplacement,
     buildChange: ({ preempt, take_outputs, ...edited }, preview) => ({
       ...buildUpdate(stream, buildPatch(stream, nodes, edited)), query: { preempt, take_outputs, selection: preview?.selection }, etag: stream.etag,
     }),
@@ -238,6 +238,20 @@ function describeFit(stream) {
     stream.exposed_failures.length > 0 && `It would be exposed to the failure of ${formatIds(stream.exposed_failures)}.`,
     stream.warnings && `Warnings: ${stream.warnings.join("; ")}.`,
   ], " ");
+}
+
+/**
+ * @param {Stream} stream
+ * @param {Stream} updated the result of a dry run
+ * @returns {string[]} a sentence for each site or gateway that would lose one of its output URLs
+ */
+function listReplacedOutputs(stream, updated) {
+  return Object.entries(stream.outputs ?? {}).flatMap(([key, urls]) => {
+    const nextURLs = [getOwnValue(updated.outputs, key) ?? []].flat();
+    const lostURLs = [urls].flat().filter((url) => !nextURLs.includes(url)).join(", ");
+    const change = nextURLs.length > 0 ? `replace ${lostURLs} by ${nextURLs.join(", ")}` : `remove ${lostURLs}`;
+    return lostURLs ? [`At ${key} it would ${change}.`] : [];
+  });
 }
 
 /**
