@@ -45,6 +45,14 @@ func newThreeHostsCommand(t *testing.T, arguments ...string) *exec.Cmd {
 }
 
 func TestCompressedHostsDeliverEveryByteThroughKillsAndCuts(t *testing.T) {
+	checkCompressedHosts(t)
+}
+
+func TestCompressedHostsDeliverEveryByteThroughShardedRelays(t *testing.T) {
+	checkCompressedHosts(t, "--shards", "2")
+}
+
+func checkCompressedHosts(t *testing.T, flags ...string) {
 	if output, err := newThreeHostsCommand(t).CombinedOutput(); err != nil {
 		t.Skipf("the test needs namespaces, bridges and veth: %v: %s", err, output)
 	}
@@ -58,7 +66,7 @@ func TestCompressedHostsDeliverEveryByteThroughKillsAndCuts(t *testing.T) {
 {"at_s":10,"op":"heal","target":"last"}
 `
 	command := newThreeHostsCommand(t, slices.Concat(
-		[]string{harness.GetBinary(t)}, harness.FormatEmulateArguments(t, harness.MeshTopology, events),
+		[]string{harness.GetBinary(t)}, harness.FormatEmulateArguments(t, harness.MeshTopology, events), flags,
 		[]string{"--compress-hosts", "--hosts", "192.0.2.1:7300,192.0.2.2:7300,192.0.2.3:7300", "--outside-streams", "1"},
 		[]string{"--secret-file", harness.WriteFile(t, "secret", []byte(rand.Text()+rand.Text())), "--host-index"},
 	)...)

@@ -12,7 +12,7 @@ import (
 const maxHandoverBytes = 16 << 20
 
 // handover holds copies of datagrams that have reached another shard than that of their lane. The kernel
-// steers a message by its first datagram, and a socket that emulates links passes all to the first shard.
+// steers a message by its first datagram.
 type handover struct {
 	paths     []link.Path
 	datagrams [][]byte

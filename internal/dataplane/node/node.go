@@ -58,7 +58,7 @@ type Options struct {
 	CoreCount int
 	// NewGateway connects inputs and outputs to the engine. It is nil for a relay.
 	NewGateway func(*forwarding.Engine, *poller.Poller) Gateway
-	// Listen opens the overlay socket. It defaults to udpbatch.ListenConn. With any other, the first shard reads for all.
+	// Listen opens the overlay socket. It defaults to udpbatch.ListenConn.
 	Listen udpbatch.ListenFunc
 	// PayloadMode is that of forwarding.Config.
 	PayloadMode streamkey.Mode
@@ -144,7 +144,7 @@ func New(options Options) (*Node, error) {
 	if size := socket.ReceiveBufferSize(); size < SocketBufferSize {
 		options.Logger.Warn("net.core.rmem_max limits the overlay socket's buffer", "granted_bytes", size, "requested_bytes", SocketBufferSize)
 	}
-	node, err := newNode(options, socket)
+	node, err := newNode(options, socket, newSlabAllocator())
 	if err == nil && options.NewGateway == nil {
 		node.slabs.populateFirstSpares()
 	}
@@ -158,16 +158,16 @@ func getSocketOptions() udpbatch.Options {
 	}
 }
 
-// newNode takes over socket, also if it fails.
-func newNode(options Options, socket udpbatch.Conn) (*Node, error) {
+// newNode takes over socket and slabs, also if it fails.
+func newNode(options Options, socket udpbatch.Conn, slabs *slabAllocator) (*Node, error) {
 	events, err := poller.New(socket.Descriptor())
 	if err != nil {
-		return nil, errors.Join(err, socket.Close())
+		return nil, errors.Join(err, socket.Close(), slabs.close())
 	}
 	hasWorkers := options.NewGateway != nil || options.ShardCount == 0
 	node := &Node{
 		options: options, socket: socket, requestedBufferSize: SocketBufferSize, transmitter: startTransmitter(socket, hasWorkers),
-		poller: events, moderator: newModerator(options.Period, options.NewGateway != nil), slabs: newSlabAllocator(),
+		poller: events, moderator: newModerator(options.Period, options.NewGateway != nil), slabs: slabs,
 		commands: make(chan func(monotime.Time), commandQueueLength),
 		changes:  make(chan struct{}, 1),
 		stopped:  make(chan struct{}),

@@ -94,37 +94,49 @@ func (n *Node) startShardsIfDue(ctx context.Context, update *nodeapi.Update) err
 		return nil
 	}
 	shardCount := cmp.Or(n.options.ShardCount, selectShardCount(n.options.CoreCount, s.links))
-	var others []*Node
-	var openErr error
-	err := n.Execute(ctx, func(monotime.Time) {
-		others, openErr = n.openShards(shardCount - 1)
-		if shardCount > 1 {
-			n.transmitter.hasWorkers = false // The shards have the cores.
-		}
-		if openErr != nil {
-			s.runLoop(func() error { return openErr })
-		}
-	})
-	if err := errors.Join(err, openErr); err != nil {
-		return err
+	// The page faults come first, because a shard's socket gets its lanes' datagrams as soon as it is open.
+	var allocators []*slabAllocator
+	for range shardCount - 1 {
+		slabs := newSlabAllocator()
+		slabs.populateFirstSpares()
+		allocators = append(allocators, slabs)
 	}
-	for _, shard := range others {
-		shard.slabs.populateFirstSpares()
+	var startErr error
+	err := n.Execute(context.WithoutCancel(ctx), func(now monotime.Time) {
+		startErr = n.startShards(now, allocators)
+	})
+	if err != nil {
+		return errors.Join(err, closeAllocators(allocators))
 	}
 	s.isPending = false
-	if err := n.Execute(context.WithoutCancel(ctx), func(now monotime.Time) { n.runShards(now, others) }); err != nil {
-		return errors.Join(err, closeShards(others))
+	return startErr
+}
+
+// startShards starts a further shard with each of allocators, which it takes over. An error ends the node.
+func (n *Node) startShards(now monotime.Time, allocators []*slabAllocator) error {
+	others, err := n.openShards(allocators)
+	if err != nil {
+		n.shards.runLoop(func() error { return err })
+		return err
 	}
+	if len(others) > 0 {
+		n.transmitter.hasWorkers = false // The shards have the cores.
+	}
+	n.runShards(now, others)
 	return nil
 }
 
-// openSiblingSockets gives a socket of Options.Listen no siblings, because its links are emulated in one place.
-func (n *Node) openSiblingSockets(count int) (sockets []udpbatch.Conn, err error) {
-	if n.options.Listen == nil && count > 0 {
-		return udpbatch.OpenSiblings(n.socket, count, getSocketOptions(), buildSteering(1+count))
+func closeAllocators(allocators []*slabAllocator) (err error) {
+	for _, slabs := range allocators {
+		err = errors.Join(err, slabs.close())
 	}
+	return err
+}
+
+// openSiblingSockets also returns the sockets that it has opened before an error.
+func (n *Node) openSiblingSockets(count int) (sockets []udpbatch.Conn, err error) {
 	for range count {
-		socket, err := udpbatch.NewSendOnlyConn(n.socket)
+		socket, err := n.socket.OpenSibling(udpbatch.NewReader(), getSocketOptions(), buildSteering(1+count))
 		if err != nil {
 			return sockets, err
 		}
@@ -134,7 +146,7 @@ func (n *Node) openSiblingSockets(count int) (sockets []udpbatch.Conn, err error
 }
 
 // openShards returns no shard if it fails.
-func (n *Node) openShards(count int) ([]*Node, error) {
+func (n *Node) openShards(allocators []*slabAllocator) ([]*Node, error) {
 	options := n.options
 	options.ShardCount = 1
 	if onStall := options.OnStall; onStall != nil {
@@ -142,10 +154,11 @@ func (n *Node) openShards(count int) ([]*Node, error) {
 			n.shards.group.Post(0, func(*forwarding.Engine, monotime.Time) { onStall(start, end) })
 		}
 	}
-	sockets, err := n.openSiblingSockets(count)
+	sockets, err := n.openSiblingSockets(len(allocators))
+	err = errors.Join(err, closeAllocators(allocators[len(sockets):]))
 	var shards []*Node
-	for _, socket := range sockets {
-		shard, shardErr := newNode(options, socket)
+	for index, socket := range sockets {
+		shard, shardErr := newNode(options, socket, allocators[index])
 		if shardErr == nil {
 			shards = append(shards, shard)
 		}
@@ -160,7 +173,7 @@ func (n *Node) openShards(count int) ([]*Node, error) {
 	if err == nil {
 		return shards, nil
 	}
-	return nil, fmt.Errorf("open %d shards: %w", 1+count, errors.Join(err, closeShards(shards)))
+	return nil, fmt.Errorf("open %d shards: %w", 1+len(allocators), errors.Join(err, closeShards(shards)))
 }
 
 func closeShards(shards []*Node) (err error) {

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
@@ -16,12 +18,24 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/testwait"
 )
 
+// unsteeredConn gets the messages of all its siblings.
+type unsteeredConn struct{ udpbatch.Conn }
+
+func listenWithoutSteering(address string, options udpbatch.Options) (udpbatch.Conn, error) {
+	conn, err := udpbatch.ListenConn(address, options)
+	return unsteeredConn{conn}, err
+}
+
+func (c unsteeredConn) OpenSibling(reader *udpbatch.Reader, options udpbatch.Options, _ []unix.SockFilter) (udpbatch.Conn, error) {
+	return c.Conn.OpenSibling(reader, options, []unix.SockFilter{{Code: unix.BPF_RET | unix.BPF_K, K: 0}})
+}
+
 func TestStreamCrossesShardedRelaysAndIsReported(t *testing.T) {
 	const packetCount = 500
 	for name, test := range map[string]struct {
 		capacityBps int64
 		listen      udpbatch.ListenFunc
-	}{"lanes": {1e9, nil}, "one lane": {70e6, nil}, "one socket for all shards": {1e9, udpbatch.ListenConn}} {
+	}{"lanes": {1e9, nil}, "one lane": {70e6, nil}, "one socket for all shards": {1e9, listenWithoutSteering}} {
 		t.Run(name, func(t *testing.T) {
 			authority := pkitest.NewAuthority(t)
 			var input, output countingGateway
@@ -65,7 +79,7 @@ func TestStreamCrossesShardedRelaysAndIsReported(t *testing.T) {
 func TestSteeringSelectsTheShardOfEachLane(t *testing.T) {
 	const shardCount = 4
 	first := must.Get(udpbatch.ListenConn("127.0.0.1:0", getSocketOptions()))
-	sockets := slices.Concat([]udpbatch.Conn{first}, must.Get(udpbatch.OpenSiblings(first, shardCount-1, getSocketOptions(), buildSteering(shardCount))))
+	sockets := slices.Concat([]udpbatch.Conn{first}, must.Get((&Node{socket: first}).openSiblingSockets(shardCount-1)))
 	for _, socket := range sockets {
 		defer socket.Close()
 	}

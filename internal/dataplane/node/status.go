@@ -88,8 +88,13 @@ func (n *Node) VisitBranches(ctx context.Context, visit func(forwarding.BranchSt
 	return n.executeOnOthers(ctx, func(shard *Node, _ monotime.Time) { shard.engine.VisitBranches(visit) })
 }
 
-// FindLinkKey is Engine.FindLinkKey. Only the event loop may call it, for example in the Read of its socket.
-func (n *Node) FindLinkKey(datagram []byte) string { return n.engine.FindLinkKey(datagram) }
+// FindLinkKey is Engine.FindLinkKey of a shard. Only its event loop may call it, for example in the Read of its socket.
+func (n *Node) FindLinkKey(shardIndex int, datagram []byte) string {
+	if shardIndex > 0 {
+		return n.shards.listOthers()[shardIndex-1].engine.FindLinkKey(datagram)
+	}
+	return n.engine.FindLinkKey(datagram)
+}
 
 // ListLinks is Engine.ListLinks. Only the event loop may call it.
 func (n *Node) ListLinks() []forwarding.LinkStatus { return n.engine.ListLinks() }

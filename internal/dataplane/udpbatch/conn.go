@@ -3,6 +3,8 @@ package udpbatch
 import (
 	"net/netip"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
@@ -17,6 +19,10 @@ type Conn interface {
 	GetDeadline() monotime.Time
 	// NewSender returns a send buffer. Different Senders may be used concurrently.
 	NewSender() Sender
+	// OpenSibling returns a Conn on the same address for another goroutine, whose messages reader holds. Only the first Conn
+	// of an address has this call, and it needs Options.IsolateDestinations. steering is a classic BPF program. It reads the
+	// first datagram of each message, and returns 0 for this Conn, or the number of a sibling from 1.
+	OpenSibling(reader *Reader, options Options, steering []unix.SockFilter) (Conn, error)
 	// VisitSendErrors calls visit for each destination to which the host has refused a datagram since the previous call.
 	VisitSendErrors(visit func(destination netip.AddrPort, err error))
 	LocalAddress() netip.AddrPort

@@ -3,6 +3,8 @@ package bundle
 import (
 	"net/netip"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
@@ -21,26 +23,31 @@ type Options struct {
 	Network *wan.Network
 	// MTU is that of the network between the hosts.
 	MTU int
-	// OnTransit is called in Read for each bundle.
+	// OnTransit is called in Read for each bundle. Siblings call it concurrently.
 	OnTransit TransitFunc
 }
 
 // Listen is the udpbatch.ListenFunc of a socket behind emulated links, which bundles what it sends to any other IP address.
 func (o Options) Listen(address string, options udpbatch.Options) (udpbatch.Conn, error) {
-	c := &conn{unpacker: unpacker{dictionary: getDictionary(), onTransit: o.OnTransit, clocks: map[netip.Addr]*remoteClock{}}}
-	var err error
-	c.Conn, err = o.Network.ListenWithUnpacker(address, options, c.unpackMessage)
+	inner, err := o.Network.Listen(address, options)
 	if err != nil {
 		return nil, err
 	}
-	c.localIP = c.LocalAddress().Addr()
-	c.packer.sender = c.Conn.NewSender()
+	return o.wrapConn(inner), nil
+}
+
+func (o Options) wrapConn(inner udpbatch.Conn) *conn {
+	c := &conn{Conn: inner, options: o, localIP: inner.LocalAddress().Addr()}
+	c.unpacker = unpacker{dictionary: getDictionary(), onTransit: o.OnTransit, clocks: map[netip.Addr]*remoteClock{}}
+	c.packer.sender = inner.NewSender()
 	c.packer.maxBundleSize = min(maxBundleSize, o.MTU-wire.GetUDPOverhead(c.localIP))
-	return c, nil
+	wan.SetUnpacker(inner, c.unpackMessage)
+	return c
 }
 
 type conn struct {
 	udpbatch.Conn
+	options  Options
 	localIP  netip.Addr
 	packer   packer
 	unpacker unpacker
@@ -51,6 +58,15 @@ func (c *conn) unpackMessage(message *udpbatch.Message) []udpbatch.Message {
 		return nil
 	}
 	return c.unpacker.unpackMessage(message)
+}
+
+// OpenSibling implements udpbatch.Conn.
+func (c *conn) OpenSibling(reader *udpbatch.Reader, options udpbatch.Options, steering []unix.SockFilter) (udpbatch.Conn, error) {
+	inner, err := c.Conn.OpenSibling(reader, options, steering)
+	if err != nil {
+		return nil, err
+	}
+	return c.options.wrapConn(inner), nil
 }
 
 // Read implements udpbatch.Conn.

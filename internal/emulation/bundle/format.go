@@ -2,11 +2,12 @@
 // The sender collects them in bundles and replaces each probe's body by a reference to the table that it was
 // copied from. The receiver restores the exact bytes, ahead of the emulated link.
 //
-//	bundle: format (1) | the sender's host clock at the send (8) | record...
+//	bundle: format (1) | zero (1) | a session index of the lane (2) | the sender's host clock at the send (8) | record...
 //	record: that clock when the node sent its datagrams, modulo 2^32 ns (4) | size of each (2) | sequence count (2) | sequence...
 //	sequence: literal size (2) | offset in the table (2) | size in the table (2) | literal
 //
 // A sequence stands for its literal, followed by that part of the table.
+// The session index has the same position as in a datagram, so the kernel passes a bundle to the shard of its lane.
 package bundle
 
 import (
@@ -14,12 +15,14 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 )
 
 const (
 	// bundleFormat differs from the first byte of every datagram of a node.
 	bundleFormat       = 0xb7
-	headerSize         = 9
+	clockOffset        = wire.SessionIndexOffset + 2
+	headerSize         = clockOffset + 8
 	recordHeaderSize   = 8
 	sequenceHeaderSize = 6
 	// maxExpandedSize bounds the sum of the datagrams of one bundle.
@@ -35,9 +38,10 @@ type record struct {
 }
 
 // putHeader fills the first headerSize bytes of a bundle.
-func putHeader(bundle []byte, sentAt time.Duration) {
+func putHeader(bundle []byte, lane uint8, sentAt time.Duration) {
 	bundle[0] = bundleFormat
-	binary.BigEndian.PutUint64(bundle[1:], uint64(sentAt))
+	binary.BigEndian.PutUint16(bundle[wire.SessionIndexOffset:], wire.BuildSessionIndex(lane, 0))
+	binary.BigEndian.PutUint64(bundle[clockOffset:], uint64(sentAt))
 }
 
 // parseHeader reports false for a datagram that is not a bundle.
@@ -45,7 +49,7 @@ func parseHeader(datagram []byte) (sentAt time.Duration, isBundle bool) {
 	if len(datagram) < headerSize || datagram[0] != bundleFormat {
 		return 0, false
 	}
-	return time.Duration(binary.BigEndian.Uint64(datagram[1:])), true
+	return time.Duration(binary.BigEndian.Uint64(datagram[clockOffset:])), true
 }
 
 // recordBuilder encodes one record at a time.

@@ -43,7 +43,7 @@ func requireRoundTrip(t *testing.T, datagram []byte) int {
 	t.Helper()
 	const sentAt, age = 1<<32 + time.Microsecond, time.Millisecond // The record's clock wraps around.
 	bundle := append(make([]byte, headerSize), encodeRecord(sentAt-age, datagram)...)
-	putHeader(bundle, sentAt)
+	putHeader(bundle, 0, sentAt)
 	var records []record
 	getDictionary().expandBundle(nil, bundle, func(expanded record) { records = append(records, expanded) })
 	if len(records) != 1 || !bytes.Equal(records[0].data, datagram) || records[0].age != age {

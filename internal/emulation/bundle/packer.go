@@ -63,10 +63,9 @@ func (p *packer) sendDatagram(route udpbatch.Route, datagram []byte) {
 	p.sender.Flush()
 }
 
-// convertToBundleRoute lets the lanes of a link share bundles, because one socket of the far node reads them all.
+// convertToBundleRoute gives all datagrams of a lane the same route.
 func convertToBundleRoute(route udpbatch.Route) udpbatch.Route {
 	route.MaySegment = false
-	route.Flow = 0
 	return route
 }
 
@@ -92,7 +91,7 @@ func (p *packer) takeBuffer() []byte {
 // sendBundle requires the mutex.
 func (p *packer) sendBundle(index int) {
 	open := p.bundles[index]
-	putHeader(open.data, monotime.Now().ConvertToHostClock())
+	putHeader(open.data, open.route.Flow, monotime.Now().ConvertToHostClock())
 	copy(p.sender.Allocate(open.route, len(open.data)), open.data)
 	p.sender.Flush()
 	p.spareBuffers = append(p.spareBuffers, open.data)

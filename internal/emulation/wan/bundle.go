@@ -9,14 +9,8 @@ import (
 // each is when it entered its link. Their data must be valid until the socket's next Read.
 type Unpacker func(message *udpbatch.Message) []udpbatch.Message
 
-// ListenWithUnpacker is Listen for a socket at which datagrams also arrive in bundles.
-func (n *Network) ListenWithUnpacker(address string, options udpbatch.Options, unpack Unpacker) (udpbatch.Conn, error) {
-	conn, err := n.Listen(address, options)
-	if err == nil {
-		conn.(*socket).unpack = unpack
-	}
-	return conn, err
-}
+// SetUnpacker lets datagrams also arrive in bundles at conn, a result of Network.Listen or a sibling of one.
+func SetUnpacker(conn udpbatch.Conn, unpack Unpacker) { conn.(*socket).unpack = unpack }
 
 // acceptBundle reports whether message is a bundle, and passes its datagrams through their links.
 func (s *socket) acceptBundle(now monotime.Time, message *udpbatch.Message) bool {

@@ -10,6 +10,8 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +27,8 @@ const (
 	// ReorderDelay is the extra delay of a reordered datagram.
 	ReorderDelay     = 5 * time.Millisecond
 	corruptionOffset = 200
+	// maxSiblingLag is how far one sibling may fall behind another without losing datagrams to their queue.
+	maxSiblingLag = 4 * time.Second
 )
 
 // Conditions are the faults of one direction of a link. The zero value is a healthy link.
@@ -62,15 +66,19 @@ type Link struct {
 	mtu, udpOverhead, overheadBytes, burstBytes int
 
 	random *rand.Rand
-	// idleAt is when the queue will have drained.
-	idleAt monotime.Time
-	// bucketFullAt is when the policer will have all its tokens again.
-	bucketFullAt monotime.Time
-	// hasFaultBacklog is set from a reduction of the capacity until the queue has drained after it.
-	hasFaultBacklog bool
 	// lastDueAt is the delivery time of the newest datagram that was not reordered.
 	lastDueAt monotime.Time
 	inFlight  delayQueue
+	*circuit
+}
+
+// circuit is the state that a Link shares with its siblings.
+type circuit struct {
+	// mutex guards the next three fields.
+	mutex          sync.Mutex
+	queue, policer backlog
+	// hasFaultBacklog is set from a reduction of the capacity until the queue has drained after it.
+	hasFaultBacklog bool
 
 	conditions                                   atomic.Pointer[Conditions]
 	queueDropCount, faultDropCount, mtuDropCount atomic.Uint64
@@ -79,10 +87,20 @@ type Link struct {
 // NewLink returns a healthy link with the given properties.
 // The seed determines which datagrams its faults hit.
 func NewLink(properties nodeapi.Link, seed uint64) *Link {
-	link := &Link{random: rand.New(rand.NewPCG(seed, 0))}
+	link := &Link{circuit: &circuit{}, random: rand.New(rand.NewPCG(seed, 0))}
 	link.Configure(properties)
 	link.SetConditions(Conditions{})
 	return link
+}
+
+// newSibling returns a Link for another goroutine, which must configure it.
+// The two have the same queue, policer, faults and counters.
+func (l *Link) newSibling(seed uint64) *Link {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.queue.historySpan = maxSiblingLag
+	l.policer.historySpan = maxSiblingLag
+	return &Link{circuit: l.circuit, random: rand.New(rand.NewPCG(seed, 0))}
 }
 
 // Configure sets the capacity, delay, MTU, burst size and overhead for the datagrams that enter from now on.
@@ -113,14 +131,15 @@ func (l *Link) Enqueue(sentAt monotime.Time, datagram []byte) { l.Offer(0, sentA
 // It then saves the copy and returns true, and the caller delivers the datagram.
 func (l *Link) Offer(now, sentAt monotime.Time, datagram []byte) (isDue bool) {
 	conditions := l.conditions.Load()
-	if !l.transmit(sentAt, len(datagram)+l.udpOverhead, conditions) {
+	transmittedAt, isTransmitted := l.transmit(sentAt, len(datagram)+l.udpOverhead, conditions)
+	if !isTransmitted {
 		return false
 	}
 	if len(datagram) > corruptionOffset && l.drawEvent(conditions.CorruptPercent) {
 		datagram = bytes.Clone(datagram)
 		datagram[corruptionOffset] ^= 0xff
 	}
-	dueAt := l.drawDeliveryTime(l.idleAt, conditions)
+	dueAt := l.drawDeliveryTime(transmittedAt, conditions)
 	if isDue = dueAt < now && dueAt < l.inFlight.getDeadline(); !isDue {
 		l.inFlight.push(dueAt, datagram)
 	}
@@ -133,54 +152,94 @@ func (l *Link) Offer(now, sentAt monotime.Time, datagram []byte) (isDue bool) {
 // OfferBatch is Offer for size bytes of datagrams that all have segmentSize bytes but the last. If the link has no fault
 // and no policer, and all of them are due, it returns true and when the first was due. Otherwise it has no effect.
 func (l *Link) OfferBatch(now, sentAt monotime.Time, size, segmentSize int) (firstDueAt monotime.Time, isDue bool) {
-	if *l.conditions.Load() != (Conditions{}) || l.burstBytes > 0 || l.hasFaultBacklog || size == 0 || segmentSize+l.udpOverhead > l.mtu {
+	startedAt, endedAt, isDue := l.transmitBatch(sentAt, size, segmentSize, min(now, l.inFlight.getDeadline()))
+	if !isDue {
 		return 0, false
 	}
-	framingSize, fullCount := l.udpOverhead+l.overheadBytes, (size-1)/segmentSize
-	segmentTime := l.getTransmissionTime(segmentSize + framingSize)
-	startedAt := max(l.idleAt, sentAt)
-	idleAt := startedAt.Add(time.Duration(fullCount)*segmentTime + l.getTransmissionTime(size-fullCount*segmentSize+framingSize))
-	lastDueAt := max(l.lastDueAt, idleAt.Add(l.delay))
-	if idleAt.Sub(sentAt) > l.queueLimit || lastDueAt >= min(now, l.inFlight.getDeadline()) {
-		return 0, false
-	}
-	firstDueAt = max(l.lastDueAt, startedAt.Add(segmentTime+l.delay))
-	l.idleAt = idleAt
-	l.lastDueAt = lastDueAt
+	firstDueAt = max(l.lastDueAt, startedAt.Add(l.getDatagramTime(segmentSize)+l.delay))
+	l.lastDueAt = max(l.lastDueAt, endedAt.Add(l.delay))
 	return firstDueAt, true
 }
 
-// transmit passes a datagram through the queue, and reports whether it survives.
-func (l *Link) transmit(sentAt monotime.Time, wireSize int, conditions *Conditions) bool {
-	if wireSize > l.mtu || (conditions.MTU > 0 && wireSize > conditions.MTU) {
-		l.mtuDropCount.Add(1)
+// enqueueBatch is Enqueue for each segmentSize bytes of data, if the link has no fault and no policer,
+// and room for all. Otherwise it has no effect, and returns false.
+func (l *Link) enqueueBatch(sentAt monotime.Time, data []byte, segmentSize int) bool {
+	transmittedAt, _, isTransmitted := l.transmitBatch(sentAt, len(data), segmentSize, monotime.Never)
+	if !isTransmitted {
 		return false
 	}
-	transmissionTime, burstTime := l.getTransmissionTime(wireSize+l.overheadBytes), l.getTransmissionTime(l.burstBytes)
-	if conditions.CapacityPercent > 0 {
-		transmissionTime = time.Duration(float64(transmissionTime) * 100 / conditions.CapacityPercent)
-		burstTime = time.Duration(float64(burstTime) * 100 / conditions.CapacityPercent)
+	for datagram := range slices.Chunk(data, segmentSize) {
+		transmittedAt = transmittedAt.Add(l.getDatagramTime(len(datagram)))
+		l.lastDueAt = max(l.lastDueAt, transmittedAt.Add(l.delay))
+		l.inFlight.push(l.lastDueAt, datagram)
 	}
-	l.hasFaultBacklog = conditions.CapacityPercent > 0 || (l.hasFaultBacklog && max(l.idleAt, l.bucketFullAt) > sentAt)
-	var bucketFullAt monotime.Time
+	return true
+}
+
+// transmitBatch passes a batch through the queue, but only if it needs no other treatment and is due before dueLimit.
+func (l *Link) transmitBatch(
+	sentAt monotime.Time, size, segmentSize int, dueLimit monotime.Time,
+) (startedAt, endedAt monotime.Time, isTransmitted bool) {
+	if *l.conditions.Load() != (Conditions{}) || l.burstBytes > 0 || size == 0 || segmentSize+l.udpOverhead > l.mtu {
+		return 0, 0, false
+	}
+	fullCount := (size - 1) / segmentSize
+	work := time.Duration(fullCount)*l.getDatagramTime(segmentSize) + l.getDatagramTime(size-fullCount*segmentSize)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	endedAt, fits := l.queue.predictArrival(sentAt, work, l.queueLimit)
+	if !fits || l.hasFaultBacklog || max(l.lastDueAt, endedAt.Add(l.delay)) >= dueLimit {
+		return 0, 0, false
+	}
+	l.queue.addArrival(sentAt, work)
+	return endedAt.Add(-work), endedAt, true
+}
+
+// transmit passes a datagram through the queue, and reports whether it survives.
+func (l *Link) transmit(sentAt monotime.Time, wireSize int, conditions *Conditions) (transmittedAt monotime.Time, survives bool) {
+	if wireSize > l.mtu || (conditions.MTU > 0 && wireSize > conditions.MTU) {
+		l.mtuDropCount.Add(1)
+		return 0, false
+	}
+	transmittedAt, survives = l.admitDatagram(sentAt, wireSize+l.overheadBytes, conditions.CapacityPercent)
+	if survives && (conditions.Cut || l.drawEvent(conditions.LossPercent)) {
+		l.faultDropCount.Add(1)
+		return 0, false
+	}
+	return transmittedAt, survives
+}
+
+// admitDatagram adds a datagram to the policer and the queue, or counts its drop.
+func (l *Link) admitDatagram(sentAt monotime.Time, size int, capacityPercent float64) (transmittedAt monotime.Time, fits bool) {
+	work, burstTime := l.getTransmissionTime(size), l.getTransmissionTime(l.burstBytes)
+	reducedWork := work
+	if capacityPercent > 0 {
+		reducedWork = time.Duration(float64(work) * 100 / capacityPercent)
+		burstTime = time.Duration(float64(burstTime) * 100 / capacityPercent)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.hasFaultBacklog = capacityPercent > 0 || (l.hasFaultBacklog && max(l.queue.getIdleAt(), l.policer.getIdleAt()) > sentAt)
+	conforms := true
 	if l.burstBytes > 0 { // A reduced capacity is then that of the policer, which drops and does not delay.
-		bucketFullAt, transmissionTime = max(l.bucketFullAt, sentAt).Add(transmissionTime), l.getTransmissionTime(wireSize+l.overheadBytes)
+		_, conforms = l.policer.predictArrival(sentAt, reducedWork, burstTime)
+	} else {
+		work = reducedWork
 	}
-	transmittedAt := max(l.idleAt, sentAt).Add(transmissionTime)
-	if transmittedAt.Sub(sentAt) > l.queueLimit || bucketFullAt.Sub(sentAt) > burstTime {
+	transmittedAt, fits = l.queue.predictArrival(sentAt, work, l.queueLimit)
+	if !fits || !conforms {
 		if l.hasFaultBacklog {
 			l.faultDropCount.Add(1)
 		} else {
 			l.queueDropCount.Add(1)
 		}
-		return false
+		return 0, false
 	}
-	l.idleAt, l.bucketFullAt = transmittedAt, bucketFullAt
-	if conditions.Cut || l.drawEvent(conditions.LossPercent) {
-		l.faultDropCount.Add(1)
-		return false
+	l.queue.addArrival(sentAt, work)
+	if l.burstBytes > 0 {
+		l.policer.addArrival(sentAt, reducedWork)
 	}
-	return true
+	return transmittedAt, true
 }
 
 // Dequeue returns the next datagram that is due at now. It is valid until the next Enqueue.
@@ -197,6 +256,10 @@ func (l *Link) GetDeadline() monotime.Time { return l.inFlight.getDeadline() }
 // GetTransitTime returns the time that wireSize bytes take on the idle link.
 func (l *Link) GetTransitTime(wireSize int) time.Duration {
 	return l.delay + l.getTransmissionTime(wireSize)
+}
+
+func (l *Link) getDatagramTime(size int) time.Duration {
+	return l.getTransmissionTime(size + l.udpOverhead + l.overheadBytes)
 }
 
 func (l *Link) getTransmissionTime(wireSize int) time.Duration {

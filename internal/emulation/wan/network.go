@@ -14,13 +14,14 @@ type Network struct {
 	seed  uint64
 	mutex sync.Mutex
 	links map[string]*Link
-	// changedLinks passes the argument of SetLinks to the socket's goroutine.
-	changedLinks atomic.Pointer[[]nodeapi.Link]
-	classifier   atomic.Pointer[Classifier]
+	// properties passes the argument of SetLinks to the sockets' goroutines.
+	properties atomic.Pointer[[]nodeapi.Link]
+	classifier atomic.Pointer[Classifier]
 }
 
-// Classifier returns the key of the link that a datagram belongs to, or "". The socket calls it in Read.
-type Classifier func(datagram []byte) string
+// Classifier returns the key of the link that a datagram belongs to, or "". Each socket calls it in Read.
+// socketIndex is 0, or the number of a sibling.
+type Classifier func(socketIndex int, datagram []byte) string
 
 // SetClassifier lets the socket tell apart parallel links, which in an emulation have the same addresses.
 func (n *Network) SetClassifier(classifier Classifier) { n.classifier.Store(&classifier) }
@@ -30,15 +31,20 @@ func NewNetwork(seed uint64) *Network {
 	return &Network{seed: seed, links: map[string]*Link{}}
 }
 
-// SetLinks replaces the links of the socket from its next Read on. The caller must not modify them afterwards.
-func (n *Network) SetLinks(links []nodeapi.Link) { n.changedLinks.Store(&links) }
+// SetLinks replaces the links of each socket from its next Read on. The caller must not modify them afterwards.
+func (n *Network) SetLinks(links []nodeapi.Link) { n.properties.Store(&links) }
 
-// configureLink applies properties to the link with their key and returns
-// that link. Only the goroutine that enqueues on the link may call it.
-func (n *Network) configureLink(properties nodeapi.Link) *Link {
-	link := n.getOrAddLink(properties.Key())
-	link.Configure(properties)
-	return link
+// openLink returns the link with key for a socket, which must call it only once for each key.
+func (n *Network) openLink(socketIndex int, key string) *Link {
+	link := n.getOrAddLink(key)
+	if socketIndex == 0 {
+		return link
+	}
+	return link.newSibling(n.computeSeed(key) + uint64(socketIndex))
+}
+
+func (n *Network) computeSeed(key string) uint64 {
+	return n.seed + uint64(crc32.ChecksumIEEE([]byte(key)))
 }
 
 // SetConditions replaces the faults of a link, also before it is configured.
@@ -64,7 +70,7 @@ func (n *Network) getOrAddLink(key string) *Link {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.links[key] == nil {
-		n.links[key] = NewLink(nodeapi.Link{}, n.seed+uint64(crc32.ChecksumIEEE([]byte(key))))
+		n.links[key] = NewLink(nodeapi.Link{}, n.computeSeed(key))
 	}
 	return n.links[key]
 }

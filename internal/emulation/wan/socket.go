@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
@@ -17,6 +19,10 @@ type socket struct {
 	reader  *udpbatch.Reader
 	network *Network
 	unpack  Unpacker
+	// index is 0, or the number of a sibling. Only the first socket has a siblingCount.
+	index, siblingCount int
+	// properties is the value of Network.properties that sources has.
+	properties *[]nodeapi.Link
 
 	sources []*source
 	// deadlines holds, for each of sources, when it next has a datagram. Read thus touches no source that has none.
@@ -42,7 +48,7 @@ type retainedMessage struct {
 	offerAt monotime.Time
 }
 
-// Listen is the udpbatch.ListenFunc of the one socket that the network's links lead to.
+// Listen is the udpbatch.ListenFunc of the one address that the network's links lead to.
 // A datagram from an address without a link arrives unchanged.
 func (n *Network) Listen(address string, options udpbatch.Options) (udpbatch.Conn, error) {
 	options.Timestamps = true // A datagram enters its link when it reaches the kernel, however late it is read.
@@ -54,15 +60,26 @@ func (n *Network) Listen(address string, options udpbatch.Options) (udpbatch.Con
 	return &socket{Conn: conn, reader: reader, network: n}, nil
 }
 
+// OpenSibling implements udpbatch.Conn. The sibling has its own datagrams in flight, and shares each link's queue.
+func (s *socket) OpenSibling(reader *udpbatch.Reader, options udpbatch.Options, steering []unix.SockFilter) (udpbatch.Conn, error) {
+	options.Timestamps = true
+	conn, err := s.Conn.OpenSibling(reader, options, steering)
+	if err != nil {
+		return nil, err
+	}
+	s.siblingCount++
+	sibling := &socket{Conn: conn, reader: reader, network: s.network, index: s.siblingCount}
+	sibling.updateSources() // The queues keep their history from now on.
+	return sibling, nil
+}
+
 // Read implements udpbatch.Conn.
 func (s *socket) Read(now monotime.Time) ([]udpbatch.Message, bool) {
 	for index := range s.offered {
 		s.reader.Release(&s.offered[index])
 	}
 	s.due, s.offered = s.due[:0], s.offered[:0]
-	if links := s.network.changedLinks.Swap(nil); links != nil {
-		s.configureSources(*links)
-	}
+	s.updateSources()
 	// Newer datagrams would be copied to queue behind those that are due, and an Offer
 	// overwrites what Dequeue has returned. Every other Read may therefore only dequeue.
 	if s.isDequeueOnly = !s.isDequeueOnly && s.dequeueDatagrams(now); s.isDequeueOnly {
@@ -99,17 +116,23 @@ func (s *socket) updateDeadline(from *source) {
 	}
 }
 
-// configureSources keeps the source of a removed link, which may have datagrams in flight.
-func (s *socket) configureSources(links []nodeapi.Link) {
+// updateSources follows Network.SetLinks. It keeps the source of a removed link, which may have datagrams in flight.
+func (s *socket) updateSources() {
+	links := s.network.properties.Load()
+	if links == s.properties {
+		return
+	}
+	s.properties = links
 	s.sourcesByAddress = map[netip.AddrPort][]*source{}
-	for _, properties := range links {
-		link := s.network.configureLink(properties)
-		index := slices.IndexFunc(s.sources, func(other *source) bool { return other.link == link })
+	for _, properties := range *links {
+		key := properties.Key()
+		index := slices.IndexFunc(s.sources, func(other *source) bool { return other.key == key })
 		if index < 0 {
 			index = len(s.sources)
-			s.sources = append(s.sources, &source{index: index, key: properties.Key(), link: link})
+			s.sources = append(s.sources, &source{index: index, key: key, link: s.network.openLink(s.index, key)})
 			s.deadlines = append(s.deadlines, monotime.Never)
 		}
+		s.sources[index].link.Configure(properties)
 		if address, err := netip.ParseAddrPort(properties.Address); err == nil {
 			s.sources[index].address, s.sourcesByAddress[address] = address, append(s.sourcesByAddress[address], s.sources[index])
 		}
@@ -144,7 +167,7 @@ func (s *socket) classifyDatagrams(now monotime.Time, candidates []*source, mess
 		return
 	}
 	for datagram := range message.Datagrams() {
-		key, single := (*classifier)(datagram), *message
+		key, single := (*classifier)(s.index, datagram), *message
 		single.Data, single.SegmentSize = datagram, len(datagram)
 		if index := slices.IndexFunc(candidates, func(from *source) bool { return from.key == key }); index >= 0 {
 			s.offerMessage(now, candidates[index], &single)
@@ -172,10 +195,12 @@ func (s *socket) offerMessage(now monotime.Time, from *source, message *udpbatch
 		s.due = append(s.due, udpbatch.Message{Data: message.Data, SegmentSize: message.SegmentSize, Source: from.address, ArrivedAt: dueAt})
 		return
 	}
-	for datagram := range message.Datagrams() {
-		if from.link.Offer(now, message.ArrivedAt, datagram) {
-			prefetchHeader(datagram)
-			s.deliverDatagram(from.link.lastDueAt, from, datagram)
+	if !from.link.enqueueBatch(message.ArrivedAt, message.Data, message.SegmentSize) {
+		for datagram := range message.Datagrams() {
+			if from.link.Offer(now, message.ArrivedAt, datagram) {
+				prefetchHeader(datagram)
+				s.deliverDatagram(from.link.lastDueAt, from, datagram)
+			}
 		}
 	}
 	s.deadlines[from.index] = min(s.deadlines[from.index], from.link.GetDeadline())

@@ -140,8 +140,11 @@ func TestSeedDeterminesTheFaults(t *testing.T) {
 func TestNetworkKeepsConditionsSetBeforeALinkIsConfigured(t *testing.T) {
 	network := NewNetwork(1)
 	network.SetConditions(testLink.Peer, Conditions{Cut: true})
-	transferDatagrams(network.configureLink(testLink), transmissionTime)
-	transferDatagrams(network.configureLink(nodeapi.Link{Peer: "b", CapacityBps: 100e6, MTU: 1200}), transmissionTime)
+	for _, properties := range []nodeapi.Link{testLink, {Peer: "b", CapacityBps: 100e6, MTU: 1200}} {
+		link := network.openLink(0, properties.Key())
+		link.Configure(properties)
+		transferDatagrams(link, transmissionTime)
+	}
 	if counters, expected := network.Counters(), (Counters{FaultDropCount: sentCount, MTUDropCount: sentCount}); counters != expected {
 		t.Errorf("Counters = %+v, expected %+v", counters, expected)
 	}
@@ -194,14 +197,18 @@ func TestOfferBatchEqualsAnOfferOfEachDatagram(t *testing.T) {
 		}
 		dueTimes := offerEach(oracle, now, sentAt, data, segmentSize)
 		if firstDueAt, isDue := tested.OfferBatch(now, sentAt, len(data), segmentSize); !isDue {
-			offerEach(tested, now, sentAt, data, segmentSize)
+			if step%2 == 0 || len(dueTimes) > 0 || !tested.enqueueBatch(sentAt, data, segmentSize) {
+				offerEach(tested, now, sentAt, data, segmentSize)
+			}
 		} else if len(dueTimes) != (len(data)+segmentSize-1)/segmentSize || dueTimes[0] != firstDueAt {
 			t.Fatalf("step %d: the batch is due from %v, expected the datagrams at %v", step, firstDueAt, dueTimes)
 		} else {
 			batchCount++
 		}
-		if tested.idleAt != oracle.idleAt || tested.lastDueAt != oracle.lastDueAt || tested.Counters() != oracle.Counters() {
-			t.Fatalf("step %d: the link is idle at %v with %+v, expected %v with %+v", step, tested.idleAt, tested.Counters(), oracle.idleAt, oracle.Counters())
+		if tested.queue.getIdleAt() != oracle.queue.getIdleAt() || tested.lastDueAt != oracle.lastDueAt ||
+			tested.GetDeadline() != oracle.GetDeadline() || tested.Counters() != oracle.Counters() {
+			t.Fatalf("step %d: the link is idle at %v with %+v, expected %v with %+v", step,
+				tested.queue.getIdleAt(), tested.Counters(), oracle.queue.getIdleAt(), oracle.Counters())
 		}
 	}
 	if batchCount < 1000 || tested.Counters().QueueDropCount == 0 {
