@@ -7,7 +7,8 @@
    1 Gbit/s that a host carries, so the first cluster has 24 hosts of 8 cores. Two hosts check the scripts before that. (Runs a)
 2. With cheaper bundles, on the quietest of 32 hosts, does the engine hold the rate? How much comes from cold memory and slow wake-ups? (Runs b)
 3. One loop limits the busiest relays, so do two or four shards hold the rate? (Runs c)
-4. Do the later changes of the engine hold it, and does touching memory help more than it stalls the hosts' network? (Runs from d)
+4. Do the later changes of the engine hold it, and does touching memory help more than it stalls the hosts' network? (Runs d to g)
+5. With a socket for each shard, do the busiest relays hold the rate on two or four shards, and do the hosts carry a bundle for each lane? (Runs from h, on at most 32 hosts)
 
 ## Answer
 

@@ -132,6 +132,13 @@ func (f *emulateFlags) validatePaths() error {
 func recordHistory(ctx context.Context, flags emulateFlags, scenario player.Scenario) (*history.History, error) {
 	flags.cluster.AllowProbes = true
 	flags.cluster.MemoryGrowthBytes = scenario.EstimateMemoryGrowth()
+	if len(flags.cluster.RemoteHosts) > 0 {
+		load, err := scenario.EstimateLoad()
+		if err != nil {
+			return nil, err
+		}
+		flags.cluster.Load = load
+	}
 	running, err := cluster.Start(ctx, flags.cluster)
 	if err != nil {
 		return nil, err

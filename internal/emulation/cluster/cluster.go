@@ -45,6 +45,8 @@ type Options struct {
 	IsCompressed bool
 	// MemoryGrowthBytes is what all nodes are expected to allocate while they run. The hosts touch it in advance.
 	MemoryGrowthBytes int
+	// Load is needed with RemoteHosts.
+	Load Load
 	// LocalIP is the address of the local nodes. The default is host.LoopbackIP.
 	LocalIP netip.Addr
 	// RemoteHosts holds a connection to the launcher of each further host. The cluster closes them.
@@ -71,6 +73,8 @@ type Cluster struct {
 	localHost sync.WaitGroup
 	// hostIndices maps each node's id to its element of hosts.
 	hostIndices map[string]int
+	// coreCounts holds host.NodeSpec.CoreCount of each relay that the cluster started with.
+	coreCounts map[string]int
 	// managers holds one client for each replica, which makes one stale read from that replica.
 	managers map[string]*client.Client
 	faults   faultState
@@ -180,7 +184,7 @@ func (c *Cluster) startNodes(ctx context.Context, isNew bool) error {
 }
 
 func (c *Cluster) startNode(ctx context.Context, id string, isNew bool) error {
-	spec, err := host.NodeSpec{ID: id, NeedsBootstrap: isNew || c.saved.NeedsBootstrap}, ctx.Err()
+	spec, err := host.NodeSpec{ID: id, CoreCount: c.coreCounts[id], NeedsBootstrap: isNew || c.saved.NeedsBootstrap}, ctx.Err()
 	if isNew && err == nil {
 		spec.Bundle, err = host.ReadBundle(c.Directory, id)
 	}

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -19,10 +20,32 @@ func parseTopology(t *testing.T, data []byte) api.Topology {
 	return normalizeTopology(network)
 }
 
+// loadAllLinks returns a load that is proportional to each link's capacity.
+func loadAllLinks(network api.Topology) Load {
+	load := NewLoad(api.Topology{})
+	for _, link := range network.Links {
+		load.AddLink(link.A, link.B, link.CapacityMbps)
+	}
+	return load
+}
+
+func TestRelaysDivideTheCoresOfTheirHostByLoad(t *testing.T) {
+	network := api.Topology{Relays: []api.TopologyNode{{ID: "a"}, {ID: "b"}, {ID: "c"}}}
+	load := Load{Nodes: map[string]float64{"a": 30, "b": 10, "c": 1, "site": 100}}
+	actual := divideCores(network, load, map[string]int{"a": 0, "b": 0, "site": 0, "c": 1}, []int{8, 4})
+	if expected := map[string]int{"a": 6, "b": 2, "c": 4}; !maps.Equal(actual, expected) {
+		t.Errorf("on two hosts the relays have %v cores, expected %v", actual, expected)
+	}
+	actual = divideCores(network, Load{}, map[string]int{"a": 0, "b": 0, "site": 0, "c": 0}, []int{8})
+	if expected := map[string]int{"a": 2, "b": 2, "c": 2}; !maps.Equal(actual, expected) {
+		t.Errorf("on one host the relays have %v cores, expected %v", actual, expected)
+	}
+}
+
 func TestAssignHostsBalancesCapacityAndKeepsNeighboursTogether(t *testing.T) {
 	network := parseTopology(t, workload.PalomarTopology)
 	for _, coreCounts := range [][]int{{64}, {32, 32}, {16, 48}, {16, 16, 16, 16}, {8, 8, 8, 8, 8, 8, 8, 8}} {
-		hostIndices := assignHosts(network, coreCounts)
+		hostIndices := assignHosts(network, loadAllLinks(network), coreCounts)
 		capacities, totalCapacity, crossingCapacity := make([]float64, len(coreCounts)), 0.0, 0.0
 		for _, link := range network.Links {
 			capacities[hostIndices[link.A]] += link.CapacityMbps / 2
@@ -53,7 +76,7 @@ func TestAssignHostsBalancesANetworkWithoutACheapCut(t *testing.T) {
 		network.Sites = append(network.Sites, api.TopologyNode{ID: id})
 		network.Links = append(network.Links, api.TopologyLink{A: id, B: "a", CapacityMbps: 1000}, api.TopologyLink{A: id, B: "b", CapacityMbps: 1000})
 	}
-	hostIndices, linkEndCounts := assignHosts(network, []int{8, 8}), make([]int, 2)
+	hostIndices, linkEndCounts := assignHosts(network, loadAllLinks(network), []int{8, 8}), make([]int, 2)
 	for _, link := range network.Links {
 		linkEndCounts[hostIndices[link.A]]++
 		linkEndCounts[hostIndices[link.B]]++
@@ -99,7 +122,7 @@ func TestAssignHostsGivesTheLauncherAndEachManagerOfALargeNetworkAHost(t *testin
 		isDedicated          bool
 	}{{12, 2, true}, {12, 8, false}, {8, 2, false}} {
 		nodeCounts := make([]int, test.hostCount)
-		for _, index := range assignHosts(network, slices.Repeat([]int{test.coreCount}, test.hostCount)) {
+		for _, index := range assignHosts(network, NewLoad(network), slices.Repeat([]int{test.coreCount}, test.hostCount)) {
 			nodeCounts[index]++
 		}
 		if slices.Equal(nodeCounts[:4], []int{0, 1, 1, 1}) != test.isDedicated || slices.Min(nodeCounts[1:]) == 0 {

@@ -51,7 +51,8 @@ func (c *Cluster) initializeHosts(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	c.hostIndices = assignHosts(c.Topology, coreCounts)
+	c.hostIndices = assignHosts(c.Topology, options.Load, coreCounts)
+	c.coreCounts = divideCores(c.Topology, options.Load, c.hostIndices, coreCounts)
 	nodeCounts := make([]int, len(c.hosts))
 	for _, index := range c.hostIndices {
 		nodeCounts[index]++
@@ -61,7 +62,6 @@ func (c *Cluster) initializeHosts(ctx context.Context, options Options) error {
 			ClockOrigin:      origin + clockOffsets[index],
 			LoopPeriod:       options.LoopPeriod,
 			ShardCount:       options.ShardCount,
-			CoreCount:        coreCounts[index] / max(nodeCounts[index], 1),
 			IsBatchScheduled: isCrowded(nodeCounts[index], coreCounts[index], len(c.hostIndices)),
 			DisablePolicer:   options.DisablePolicer,
 			AllowProbes:      options.AllowProbes,

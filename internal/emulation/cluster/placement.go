@@ -12,7 +12,7 @@ import (
 const (
 	// axisCount is about how many directions a bisection tries.
 	axisCount = 32
-	// crossingCost weighs the capacity that a bisection cuts against the capacity by which it is unbalanced.
+	// crossingCost weighs the load that a bisection cuts against the load by which it is unbalanced.
 	crossingCost = 2
 	// Imbalance beyond toleratedImbalance costs imbalanceCost more, or a dense network would be cut around one node.
 	toleratedImbalance = 0.05
@@ -21,27 +21,25 @@ const (
 	nodesPerControlCore = 160
 )
 
-// placement divides a network between hosts. A node's weight is the capacity of its links.
+// placement divides a network between hosts.
 type placement struct {
 	links []api.TopologyLink
-	// capacities holds the capacity from each node to each of its neighbours.
-	capacities  map[string]map[string]float64
+	// linkLoads holds the load between each node and each of its neighbours.
+	linkLoads   map[string]map[string]float64
 	weights     map[string]float64
 	hostIndices map[string]int
 }
 
 // assignHosts maps each node to the index of a host. The managers get the hosts after the launcher's. The others are divided
-// by recursive bisection: each host's share of the link capacity matches its share of the cores, and little of it crosses hosts.
-func assignHosts(network api.Topology, coreCounts []int) map[string]int {
-	p := placement{links: network.Links, capacities: map[string]map[string]float64{}, weights: map[string]float64{}, hostIndices: map[string]int{}}
+// by recursive bisection: each host's share of the load matches its share of the cores, and little of it crosses hosts.
+func assignHosts(network api.Topology, load Load, coreCounts []int) map[string]int {
+	p := placement{links: network.Links, linkLoads: map[string]map[string]float64{}, weights: load.Nodes, hostIndices: map[string]int{}}
 	for index, id := range listNodeIDs(network) {
 		p.hostIndices[id] = (index + 1) % len(coreCounts) // final for managers and for nodes without links
-		p.capacities[id] = map[string]float64{}
+		p.linkLoads[id] = map[string]float64{}
 	}
-	for _, link := range network.Links {
-		p.capacities[link.A][link.B], p.capacities[link.B][link.A] = link.CapacityMbps, link.CapacityMbps
-		p.weights[link.A] += link.CapacityMbps
-		p.weights[link.B] += link.CapacityMbps
+	for ends, linkLoad := range load.Links {
+		p.linkLoads[ends[0]][ends[1]] = linkLoad
 	}
 	controlHostCount := countControlHosts(network, coreCounts)
 	p.assignRegion(slices.Sorted(maps.Keys(p.weights)), controlHostCount, coreCounts[controlHostCount:])
@@ -103,15 +101,15 @@ func (p placement) findCheapestCut(ids []string, firstWeight float64) (firstCoun
 		signs[id] = 1
 	}
 	minCost = math.Inf(1)
-	excessWeight, crossingMbps := -firstWeight, 0.0
+	excessWeight, crossingLoad := -firstWeight, 0.0
 	for index, id := range ids[:len(ids)-1] {
-		for neighbour, capacity := range p.capacities[id] {
-			crossingMbps += signs[neighbour] * capacity
+		for neighbour, linkLoad := range p.linkLoads[id] {
+			crossingLoad += signs[neighbour] * linkLoad
 		}
 		signs[id] = -1
 		excessWeight += p.weights[id]
 		imbalance := math.Abs(excessWeight)
-		if cost := crossingCost*crossingMbps + imbalance + imbalanceCost*max(0, imbalance-toleratedImbalance*firstWeight); cost < minCost {
+		if cost := crossingCost*crossingLoad + imbalance + imbalanceCost*max(0, imbalance-toleratedImbalance*firstWeight); cost < minCost {
 			firstCount, minCost = index+1, cost
 		}
 	}

@@ -16,7 +16,7 @@ import (
 )
 
 // ProtocolVersion is the version of the methods in this file.
-const ProtocolVersion = 6
+const ProtocolVersion = 7
 
 // The methods that a launcher calls on a host.
 const (
@@ -67,6 +67,8 @@ type Description struct {
 // NodeSpec is the request of StartNode.
 type NodeSpec struct {
 	ID string
+	// CoreCount sets that of instrument.Settings.
+	CoreCount int
 	// Bundle holds the files of a node that is new to the host, by name.
 	Bundle map[string][]byte
 	// NeedsBootstrap is set for a node that may never have started. If that is a manager, it is bootstrapped.

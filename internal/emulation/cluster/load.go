@@ -1,0 +1,48 @@
+package cluster
+
+import "github.com/palomar-broadcast/treecast/api"
+
+// Load is the work that a workload is expected to cause, in messages a second. It decides which nodes share a host.
+type Load struct {
+	// Nodes holds each node's work, and Links what two neighbours send each other, under either order of their ids.
+	Nodes map[string]float64
+	Links map[[2]string]float64
+}
+
+// AddLink adds messages from one node to another.
+func (l Load) AddLink(from, to string, messageRate float64) {
+	l.Nodes[from] += messageRate
+	l.Nodes[to] += messageRate
+	l.Links[[2]string{from, to}] += messageRate
+	l.Links[[2]string{to, from}] += messageRate
+}
+
+// NewLoad returns the load of an idle network.
+func NewLoad(network api.Topology) Load {
+	// idleMessageRate costs as much as the hellos of a link.
+	const idleMessageRate = 500
+	load := Load{Nodes: map[string]float64{}, Links: map[[2]string]float64{}}
+	for _, link := range network.Links {
+		load.AddLink(link.A, link.B, idleMessageRate)
+	}
+	return load
+}
+
+// divideCores returns the cores of each relay, from which it derives its shard count. The relays of a host divide
+// its cores by their load. A single host has few cores to spare, so there each node has an equal share.
+func divideCores(network api.Topology, load Load, hostIndices map[string]int, coreCounts []int) map[string]int {
+	hostLoads := make([]float64, len(coreCounts))
+	for _, relay := range network.Relays {
+		hostLoads[hostIndices[relay.ID]] += load.Nodes[relay.ID]
+	}
+	relayCoreCounts := map[string]int{}
+	for _, relay := range network.Relays {
+		index := hostIndices[relay.ID]
+		share := load.Nodes[relay.ID] / max(hostLoads[index], 1)
+		if len(coreCounts) == 1 {
+			share = 1 / float64(len(hostIndices))
+		}
+		relayCoreCounts[relay.ID] = int(share * float64(coreCounts[index]))
+	}
+	return relayCoreCounts
+}
