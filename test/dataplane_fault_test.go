@@ -60,7 +60,7 @@ func TestDegradedLinkIsRepairedWithoutFailover(t *testing.T) {
 }
 
 func TestLinkFailureThatClosesNoSocketLosesNothing(t *testing.T) {
-	for expectedReason, flags := range map[string]string{"timeout": "--one-way", "loss": "--loss-percent 20", "mtu": "--mtu 1000"} {
+	for expectedReason, flags := range map[string]string{"timeout": "--one-way", "mtu": "--mtu 1000"} {
 		t.Run(flags, func(t *testing.T) {
 			cluster := harness.StartCluster(t, harness.MeshTopology)
 			flow := cluster.StartFlow("news", newMeshStreamSpec())
@@ -77,6 +77,26 @@ func TestLinkFailureThatClosesNoSocketLosesNothing(t *testing.T) {
 			requireDelivery(t, flow, "heal")
 			flow.StopAndVerify()
 		})
+	}
+}
+
+func TestHeavyLossDegradesALinkAndLosesNothing(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.MeshTopology)
+	flow := cluster.StartFlow("news", newMeshStreamSpec())
+	child := flow.Stream.Plan.Primary["east"]
+	parent := flow.Stream.Plan.Primary[child]
+	waitForLog := func(text string) {
+		harness.WaitUntil(t, "the child logs "+text, func() bool { return strings.Contains(cluster.ReadLog(child), text) })
+	}
+	cluster.ApplyFault("cut", parent+":"+child, "--loss-percent", "20")
+	waitForLog(`msg="traffic from the peer is degraded" peer=` + parent + " reason=loss")
+	requireDelivery(t, flow, "cut")
+	cluster.ApplyFault("heal", "last")
+	waitForLog(`msg="traffic from the peer is no longer degraded" peer=` + parent)
+	requireDelivery(t, flow, "heal")
+	flow.StopAndVerify()
+	if downCount := countLinkChanges(cluster, child, parent, "down"); downCount != 0 {
+		t.Errorf("the link went down %d times, expected 0", downCount)
 	}
 }
 

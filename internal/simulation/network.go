@@ -76,6 +76,8 @@ type Network struct {
 	traffic            Traffic
 	// Receivers check gaps from gapCheckStart on, and latencies from latencyCheckStart on.
 	gapCheckStart, latencyCheckStart monotime.Time
+	// extraGap is added to the limits of gaps and latencies.
+	extraGap time.Duration
 	// starvedAt is when a message last exceeded the latency limit, also before latencyCheckStart.
 	starvedAt monotime.Time
 }

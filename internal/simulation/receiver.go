@@ -44,6 +44,9 @@ func (n *Network) DeferTimingChecks(gapDelay, latencyDelay time.Duration) {
 	n.gapCheckStart, n.latencyCheckStart = n.now.Add(gapDelay), n.now.Add(latencyDelay)
 }
 
+// SetMaxGap replaces the limit of P3, for faults that it does not cover.
+func (n *Network) SetMaxGap(limit time.Duration) { n.extraGap = limit - plan.MaxGap }
+
 // receiver checks what one output gets of one stream.
 type receiver struct {
 	stream *stream
@@ -137,10 +140,10 @@ func (r *receiver) checkTiming() {
 		r.playoutOffset = min(r.playoutOffset, max(r.measureBacklog(), r.playoutOffset-network.now.Sub(r.deliveredAt)/offsetDecayDivisor))
 	}
 	r.deliveredAt = network.now
-	if min(gap, network.now.Sub(network.gapCheckStart)) > plan.MaxGap {
+	if min(gap, network.now.Sub(network.gapCheckStart)) > plan.MaxGap+network.extraGap {
 		r.recordBrokenPromise("gap", "waited %v for message %d", gap, r.nextIndex-1)
 	}
-	if latency > max(r.playoutLatency+r.playoutOffset, r.stream.getBurst())+maxLatencyBeyondBurst {
+	if latency > max(r.playoutLatency+r.playoutOffset, r.stream.getBurst())+maxLatencyBeyondBurst+network.extraGap {
 		if network.starvedAt = network.now; network.now >= network.latencyCheckStart {
 			r.recordBrokenPromise("starved", "got message %d after %v", r.nextIndex-1, latency)
 		}

@@ -85,7 +85,7 @@ func (e *Engine) getBufferTime() time.Duration {
 // computeWindow returns what the peer can take now.
 func (p *peer) computeWindow() scheduler.Window {
 	window := scheduler.Window{GuaranteedBytes: math.MaxInt, IdleBytes: math.MaxInt}
-	if p.session.HasWindow() {
+	if p.session.HasWindow() && !p.session.AreAcksLost() {
 		roundTrip, margin := p.session.GetWindowTime()
 		// An Ack's wait on its way back, or in the node's own socket, says nothing about the peer's socket.
 		roundTrip += max(p.session.GetReturnDelay(), p.engine.load.workAge)

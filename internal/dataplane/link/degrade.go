@@ -90,8 +90,16 @@ func (m *degradeMonitor) observeHello(now monotime.Time, timestamp uint32) {
 
 // updateDegrade runs once every waiting datagram has been received, so the newest hellos did not wait in the local socket.
 func (s *Session) updateDegrade(now monotime.Time) {
-	s.degrade.observeLoss(now, s.loss.datagramCount, s.loss.gapCount, s.RoundTrip())
-	s.loss.datagramCount, s.loss.gapCount = 0, 0
+	if s.mtu.isBlocked {
+		s.degrade.signal(now, ReasonMTU)
+	}
+	if s.mtu.missingSize == 0 || s.mtu.isRepeated { // Otherwise the gaps may be those of probes, so the MTU test decides first.
+		s.degrade.observeLoss(now, s.loss.datagramCount, s.loss.gapCount, s.RoundTrip())
+		s.loss.datagramCount, s.loss.gapCount = 0, 0
+	}
+	if s.loss.isSustained { // The test above counts a run of losses once.
+		s.degrade.signal(now, ReasonLoss)
+	}
 	if delay := s.getQueueDelay(); delay > plan.MaxLateness {
 		s.degrade.peakQueueDelay = max(s.degrade.peakQueueDelay, delay)
 		s.degrade.signal(now, ReasonDelay)

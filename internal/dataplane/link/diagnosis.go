@@ -111,12 +111,12 @@ func (s *Session) recordRefusal(now monotime.Time, code wire.RefusalCode, detail
 	s.faults.record(now, cmp.Or(refusalReasons[code], ReasonRefused), fmt.Errorf("%s refuses the handshake: %q", s.address.Remote, detail))
 }
 
-// checkProbes takes a datagram with a hello. While a link is down, a peer that hears this end also sends
-// probes, so hellos without them are a fault. A peer that does not hear it sends handshake requests instead.
-func (s *Session) checkProbes(now monotime.Time, plaintext []byte) {
+// checkProbes takes a datagram with a hello. A lost probe leaves a gap in the counter of a peer whose link is down.
+// A late peer sends none, because it has not read this end's hellos: it has no such gaps, or still has the link up.
+func (s *Session) checkProbes(now monotime.Time, plaintext []byte, followsGap bool) {
 	if len(plaintext) >= len(s.probe) {
 		s.faults.clear(ReasonMTU)
-	} else if s.health == Down {
+	} else if s.health == Down && followsGap && wire.ParseHello(plaintext).State != wire.StateUp {
 		s.faults.record(now, ReasonMTU, fmt.Errorf("small datagrams from node %s arrive, but not its probes for the link's mtu of %d", s.name.PeerID, s.linkMTU))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 func (l *testLink) expectDiagnosis(index int, reason Reason, detail string) {
@@ -65,4 +66,23 @@ func TestALinkThatStaysDownHasItsCause(t *testing.T) {
 			l.expectDiagnosis(1, "", "")
 		})
 	}
+}
+
+func TestALatePeerIsNoMTUFault(t *testing.T) {
+	l := newTestLink(t)
+	l.route = func(int, Path) (Path, bool) { return Path{}, false }
+	l.waitForHealth(Down, 2*plan.DetectionTime)
+	// End 0 still sends its hellos, and reads nothing.
+	l.route = func(index int, _ Path) (Path, bool) { return Path{Remote: testAddresses[0]}, index == 0 }
+	l.filter = func(datagram []byte) []byte {
+		if _, isSealed := wire.ParseSessionIndex(datagram); !isSealed {
+			return nil
+		}
+		return datagram
+	}
+	l.run(4 * minFaultDuration)
+	if silence := l.ends[1].GetSilence(l.now); silence > plan.DetectionTime {
+		t.Fatalf("end 0 has been silent for %v, expected its hellos", silence)
+	}
+	l.expectDiagnosis(1, "", "")
 }

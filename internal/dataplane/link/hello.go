@@ -144,9 +144,8 @@ func (s *Session) isPaddingDue(now monotime.Time) bool {
 	return idleTime >= paddingPeriodFactor*s.probeInterval && s.health != Down && s.minInterval < HelloInterval
 }
 
-// padIdleLink sends a full-size datagram in place of the stream packets that would test the link's MTU. The next
-// hello reports its size, so a peer that has missed it requests probes.
-func (s *Session) padIdleLink(now monotime.Time) {
+// padLink tests the link's MTU with a full-size datagram. The next hello reports its size, so a peer that has missed it requests probes.
+func (s *Session) padLink(now monotime.Time) {
 	s.pollHello(now)
 	s.probeSentAt = now
 	clear(s.probe)
@@ -156,7 +155,7 @@ func (s *Session) padIdleLink(now monotime.Time) {
 func (s *Session) sendHello(now monotime.Time, isProbe bool) {
 	frame := wire.Hello{
 		State:        s.state,
-		RequestProbe: s.mtu.missingSize > 0,
+		RequestProbe: s.mtu.takeProbeRequest(now, s.probeInterval),
 		IsOverloaded: s.isOverloaded,
 		IsLate:       s.isLate,
 		Load:         s.load,
@@ -186,6 +185,7 @@ func (s *Session) sendHello(now monotime.Time, isProbe bool) {
 func (s *Session) receiveHello(now monotime.Time, counter uint64, frame []byte) {
 	if len(frame) >= len(s.probe) {
 		s.probeCount++
+		s.mtu.isBlocked = false
 	}
 	if counter < s.helloCounter {
 		return // reordered, so its state is stale

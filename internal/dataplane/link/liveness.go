@@ -45,7 +45,12 @@ func (s *Session) UpdateHealth(now monotime.Time) monotime.Time {
 	if s.state == wire.StateDown {
 		return monotime.Never
 	}
-	if reason := s.detectFailure(now, plan.DetectionTime, s.loss.isSustained); reason != "" {
+	// Loss only degrades a link, because repair can still mend it, and the link may be the last one.
+	switch reason := s.detectFailure(now, plan.DetectionTime, s.loss.alterations.isSustained); {
+	case reason == ReasonMTU && !s.mtu.isRepeated && now.Sub(max(s.packetSentAt, s.packetReceivedAt)) < activeTime:
+		s.mtu = mtuMonitor{isBlocked: true} // The link's streams pass, so it stays up.
+		s.loss.discardGaps()
+	case reason != "":
 		s.enterDownState(now, reason)
 	}
 	if s.health == Down {
@@ -83,14 +88,15 @@ func (s *Session) followPeerState(now monotime.Time, peerState wire.SessionState
 	if s.state == wire.StateUp && peerState == wire.StateDown {
 		s.enterDownState(now, ReasonPeerDown)
 	}
-	isPathProven := s.probeCount >= requiredProbeCount && !s.loss.isElevated()
+	isPathProven := s.probeCount >= requiredProbeCount && !s.loss.alterations.isElevated()
 	// An end stays down until the peer has left StateUp, so both clear their subscriptions.
 	if s.state == wire.StateDown && peerState != wire.StateUp && isPathProven {
 		s.setState(wire.StateInit)
 	}
 	if s.state == wire.StateInit && peerState != wire.StateDown {
 		s.setState(wire.StateUp)
-		s.degrade, s.loss.gapCount = degradeMonitor{}, 0
+		s.degrade = degradeMonitor{}
+		s.loss.discardGaps()
 		s.applyWorking(now)
 	}
 }

@@ -18,19 +18,32 @@ const (
 	sustainedLossTime  = 250 * time.Millisecond
 )
 
-// lossMonitor is a CUSUM test on the gaps in the peer's counter. The score is the
-// number of datagrams lost in excess of tolerableLoss.
+// excessTest is a CUSUM test. The score is the number of datagrams that have failed in excess of tolerableLoss.
+type excessTest struct {
+	score       float64
+	normalAt    monotime.Time
+	isSustained bool
+}
+
+// lossMonitor tests the gaps in the peer's counter.
 type lossMonitor struct {
-	score            float64
-	normalAt, lostAt monotime.Time
-	isSustained      bool
+	excessTest
+	// alterations counts only the datagrams with an altered payload.
+	alterations excessTest
+	lostAt      monotime.Time
 	// Until discountedUntil, loss may be the result of a link test.
 	discountedUntil monotime.Time
 	// datagramCount and gapCount accumulate until the degradeMonitor takes them.
 	datagramCount, gapCount int
 }
 
-func (m *lossMonitor) isElevated() bool { return m.score > elevatedLossScore }
+func (m *excessTest) isElevated() bool { return m.score > elevatedLossScore }
+
+// discardGaps forgets the loss that another cause explains.
+func (m *lossMonitor) discardGaps() {
+	m.excessTest = excessTest{}
+	m.gapCount = 0
+}
 
 func (m *lossMonitor) observe(now monotime.Time, counter, previousHighest uint64) {
 	change := -1.0 // a reordered datagram, which was counted as lost
@@ -45,9 +58,12 @@ func (m *lossMonitor) observe(now monotime.Time, counter, previousHighest uint64
 		m.gapCount--
 	}
 	m.addToScore(now, change)
+	if m.alterations.score > 0 {
+		m.alterations.addToScore(now, -tolerableLoss)
+	}
 }
 
-func (m *lossMonitor) addToScore(now monotime.Time, change float64) {
+func (m *excessTest) addToScore(now monotime.Time, change float64) {
 	m.score = min(max(m.score+change, 0), maxLossScore)
 	if !m.isElevated() {
 		m.normalAt, m.isSustained = now, false
@@ -96,6 +112,23 @@ type mtuMonitor struct {
 	// missingSize is the size of a datagram that the peer sent, while nothing that large has arrived since.
 	missingSize  int
 	missingSince monotime.Time
+	// isRepeated is set once a second datagram of at least missingSize has been missed. Probes do not count.
+	isRepeated bool
+	// isBlocked is set from a failed test on a link whose streams pass, until a probe arrives.
+	isBlocked   bool
+	requestedAt monotime.Time
+}
+
+// retryPeriodFactor is the number of probe intervals between two requests for a probe while isBlocked is set.
+const retryPeriodFactor = 16
+
+// takeProbeRequest reports whether the next hello asks the peer for a probe.
+func (m *mtuMonitor) takeProbeRequest(now monotime.Time, probeInterval time.Duration) bool {
+	isRetryDue := m.isBlocked && now.Sub(m.requestedAt) >= retryPeriodFactor*probeInterval
+	if isRetryDue {
+		m.requestedAt = now
+	}
+	return isRetryDue || m.missingSize > 0
 }
 
 func (m *mtuMonitor) observe(size int) {
@@ -107,8 +140,13 @@ func (m *mtuMonitor) observe(size int) {
 
 // compare ends the interval between two hellos.
 func (m *mtuMonitor) compare(now monotime.Time, largestSent int) {
-	if m.missingSize == 0 && largestSent > m.largestReceived {
+	switch {
+	case largestSent <= m.largestReceived:
+	case m.missingSize == 0:
 		m.missingSize, m.missingSince = largestSent, now
+		m.isRepeated = false
+	case largestSent >= m.missingSize:
+		m.isRepeated = true
 	}
 	m.largestReceived = 0
 }

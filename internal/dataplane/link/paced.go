@@ -27,7 +27,7 @@ func (s *Session) SendPaced(now monotime.Time) (size int) {
 	case s.isProbeDue(now):
 		s.sendProbe(now)
 	default:
-		s.padIdleLink(now)
+		s.padLink(now)
 	}
 	size = s.outbox.unreportedBytes - unreportedBytes
 	s.outbox.unreportedBytes = unreportedBytes

@@ -144,9 +144,10 @@ func (s *Session) Receive(now monotime.Time, datagram, buffer []byte) (plaintext
 	}
 	s.reorder.observe(now, header.Counter, previousHighest)
 	s.mtu.observe(len(datagram))
+	followsGap := header.Counter > previousHighest+1
 
 	if payload == nil {
-		plaintext = s.receiveSessionFrame(now, header.Counter, plaintext)
+		plaintext = s.receiveSessionFrame(now, header.Counter, plaintext, followsGap)
 	} else {
 		s.packetReceivedAt = now
 	}
@@ -157,11 +158,11 @@ func (s *Session) Receive(now monotime.Time, datagram, buffer []byte) (plaintext
 }
 
 // receiveSessionFrame handles the first of frames if it is for the session itself, and returns those that remain.
-func (s *Session) receiveSessionFrame(now monotime.Time, counter uint64, frames []byte) []byte {
+func (s *Session) receiveSessionFrame(now monotime.Time, counter uint64, frames []byte, followsGap bool) []byte {
 	frameType, _, rest, _ := wire.SplitFrame(frames) // The caller of Receive reports a malformed frame.
 	switch frameType {
 	case wire.FrameHello:
-		s.checkProbes(now, frames)
+		s.checkProbes(now, frames, followsGap)
 		s.receiveHello(now, counter, frames) // with the padding that makes it a probe
 	case wire.FrameSegmentProbe:
 		s.segmentation.receiveProbe(counter)
@@ -186,6 +187,7 @@ func (s *Session) rejectCounter(now monotime.Time, counter uint64) {
 	}
 	s.replay.release(counter)
 	s.loss.addToScore(now, 1)
+	s.loss.alterations.addToScore(now, 1)
 }
 
 // resetPeer clears the state of the previous incarnation of the peer.

@@ -18,7 +18,6 @@ func TestOneWayFaultsTakeBothEndsDown(t *testing.T) {
 		expected Reason
 	}{
 		"cut":            {dropRandomly(1), 110 * time.Millisecond, ReasonTimeout},
-		"20% loss":       {dropRandomly(0.2), 500 * time.Millisecond, ReasonLoss},
 		"MTU black hole": {dropIf(func(datagram []byte) bool { return len(datagram) > 1200 }), 180 * time.Millisecond, ReasonMTU},
 		"truncation":     {func(datagram []byte) []byte { return datagram[:len(datagram)-1] }, 110 * time.Millisecond, ReasonTimeout},
 		"forged counter": {func(datagram []byte) []byte { datagram[5]++; return datagram }, 110 * time.Millisecond, ReasonTimeout},
@@ -37,6 +36,30 @@ func TestOneWayFaultsTakeBothEndsDown(t *testing.T) {
 			l.waitForHealth(Down, 0)
 			if !slices.Equal(l.downReasons[0], []Reason{ReasonPeerDown}) || !slices.Equal(l.downReasons[1], []Reason{test.expected}) {
 				t.Fatalf("down reasons are %v, expected one peer-down and one %s", l.downReasons, test.expected)
+			}
+			l.filter = nil
+			l.waitForHealth(Up, 2*time.Second)
+		})
+	}
+}
+
+func TestHeavyLossDegradesALinkAndLeavesItUp(t *testing.T) {
+	datagramCount := 0
+	for name, filter := range map[string]func([]byte) []byte{
+		"20%": dropRandomly(0.2),
+		"runs of 6 in 40": dropIf(func([]byte) bool {
+			datagramCount++
+			return datagramCount%40 < 6
+		}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newTestLink(t)
+			l.filter = filter
+			for range 12 {
+				l.run(500 * time.Millisecond)
+				if end := l.ends[1]; end.Health() != Degraded || end.Reason() != ReasonLoss || len(l.downReasons[1]) > 0 {
+					t.Fatalf("health is %d with the reason %q, and down reasons are %v, expected only a degrade for loss", end.Health(), end.Reason(), l.downReasons)
+				}
 			}
 			l.filter = nil
 			l.waitForHealth(Up, 2*time.Second)

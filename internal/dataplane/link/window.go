@@ -50,6 +50,9 @@ type sentPacket struct{ counter, size uint32 }
 // HasWindow reports whether the peer acknowledges datagrams.
 func (s *Session) HasWindow() bool { return s.window.hasPeerAck }
 
+// AreAcksLost reports whether so many of the peer's datagrams are lost that the window would stall a working direction.
+func (s *Session) AreAcksLost() bool { return s.loss.isElevated() && !s.isOverloaded }
+
 // GetUnacknowledgedBytes returns the wire size of the stream packets that the peer may not have read yet.
 func (s *Session) GetUnacknowledgedBytes() int {
 	return s.window.byteCount
