@@ -67,6 +67,8 @@ const (
 	AlarmCertificateExpiring AlarmKind = "certificate-expiring"
 	// AlarmNodeUnreachable means that a node runs, but all its links are down.
 	AlarmNodeUnreachable AlarmKind = "node-unreachable"
+	// AlarmNodeNotForwarding means that a node's links to its children are up, but they get streams only from their detours.
+	AlarmNodeNotForwarding AlarmKind = "node-not-forwarding"
 	// AlarmNodeBusy means that one of a node's event loops exceeds MaxLoopUtilization.
 	AlarmNodeBusy AlarmKind = "node-busy"
 	// AlarmHistoryFailed means that a manager cannot write its history, for example because the disk is full.

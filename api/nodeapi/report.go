@@ -27,6 +27,9 @@ type Report struct {
 	DrainingStreams []uint32 `json:"draining_streams,omitempty"`
 	// ShedStreams lists the streams that the node has stopped carrying for lack of CPU time.
 	ShedStreams []uint32 `json:"shed_streams,omitempty"`
+	// StarvingParents lists the keys of the links that are up, but over which a primary parent has sent
+	// no packet of some stream for 300 ms, while the node's detour delivers it.
+	StarvingParents []string `json:"starving_parents,omitempty"`
 	// InputFaults is added by the process that runs the node.
 	InputFaults []InputFault `json:"input_faults,omitempty"`
 	// Finishes holds the ends of native transmissions that no earlier report has carried, by stream number. The agent adds it.

@@ -28,6 +28,7 @@ type Managers struct {
 func (v View) ListLoggedAlarms(managers Managers) []api.Alarm {
 	return slices.Concat(
 		v.listReportedAlarms(),
+		v.listStarvingParents(),
 		v.listDownManagers(managers),
 		managers.Alarms,
 	)
