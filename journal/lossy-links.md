@@ -12,6 +12,8 @@ With loss on both uplinks it cut the site off, although repair would have mended
 **Options.** Keeping only a site's last link up needs both ends to agree which one that is, and says nothing about the last path inside the backbone. It was not built.
 A degrade already starts the detour and keeps both paths, so the down state added nothing but the spare's higher class. Altered payloads still take a link down.
 
+**The MTU test** took down a link with 30% loss, whose probes had all been lost by chance. A link that was already degraded for loss now only stays degraded.
+
 **The window** stalled a working direction when the other lost most Acks. It is now open while the local loss test is elevated, unless the node is overloaded and so causes the loss itself.
 
 ## A late peer was diagnosed as `mtu`

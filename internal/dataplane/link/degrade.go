@@ -35,8 +35,8 @@ var repairableLoss = func() (ratios [maxCountedAttempts + 1]float64) {
 
 // degradeMonitor detects a link that is up, but does not deliver in time (I12).
 type degradeMonitor struct {
-	reason Reason
-	endsAt monotime.Time
+	reason            Reason
+	startedAt, endsAt monotime.Time
 	// lossScore is a CUSUM test like that of lossMonitor. It counts consecutive losses once, because one request repairs them.
 	lossScore float64
 
@@ -53,6 +53,7 @@ type degradeMonitor struct {
 func (m *degradeMonitor) signal(now monotime.Time, reason Reason) {
 	if now >= m.endsAt {
 		m.reason = reason
+		m.startedAt = now
 	}
 	holdTime := degradeHoldTime
 	if reason != ReasonLoss { // Each hello repeats the other signs, so the hold only has to bridge the peer's stalls.

@@ -47,8 +47,8 @@ func (s *Session) UpdateHealth(now monotime.Time) monotime.Time {
 	}
 	// Loss only degrades a link, because repair can still mend it, and the link may be the last one.
 	switch reason := s.detectFailure(now, plan.DetectionTime, s.loss.alterations.isSustained); {
-	case reason == ReasonMTU && !s.mtu.isRepeated && now.Sub(max(s.packetSentAt, s.packetReceivedAt)) < activeTime:
-		s.mtu = mtuMonitor{isBlocked: true} // The link's streams pass, so it stays up.
+	case reason == ReasonMTU && s.mayPassStreams(now):
+		s.mtu = mtuMonitor{isBlocked: true}
 		s.loss.discardGaps()
 	case reason != "":
 		s.enterDownState(now, reason)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 const (
@@ -114,7 +115,7 @@ type mtuMonitor struct {
 	missingSince monotime.Time
 	// isRepeated is set once a second datagram of at least missingSize has been missed. Probes do not count.
 	isRepeated bool
-	// isBlocked is set from a failed test on a link whose streams pass, until a probe arrives.
+	// isBlocked is set from a failed test on a link that mayPassStreams, until a probe arrives.
 	isBlocked   bool
 	requestedAt monotime.Time
 }
@@ -149,6 +150,14 @@ func (m *mtuMonitor) compare(now monotime.Time, largestSent int) {
 		m.isRepeated = true
 	}
 	m.largestReceived = 0
+}
+
+// mayPassStreams reports whether a link that has failed the MTU test may still be of use: its streams have only smaller
+// packets, or it was lossy before the test and may have lost every probe by chance.
+func (s *Session) mayPassStreams(now monotime.Time) bool {
+	hasStreams := now.Sub(max(s.packetSentAt, s.packetReceivedAt)) < activeTime
+	wasLossy := s.reason == ReasonLoss && s.health == Degraded && s.mtu.missingSince.Sub(s.degrade.startedAt) >= plan.DetectionTime
+	return (hasStreams && !s.mtu.isRepeated) || wasLossy
 }
 
 // maxRoundTripStep bounds what one sample, delayed by a paused process, adds to the estimate.
