@@ -37,6 +37,19 @@ func TestWatchSettlesOnOverloadedReplicasAndThenFailsOverPromptly(t *testing.T) 
 	})
 }
 
+func TestReplicasThatArePausedInTurnAreEachLeftPromptly(t *testing.T) {
+	runConnected(t, func(t *testing.T, f *fixture, watch *openWatch) {
+		for pauseCount := 1; pauseCount <= 12; pauseCount++ {
+			watch.sendHeartbeats(2, nodeapi.HeartbeatInterval)
+			pausedAt := time.Now()
+			watch = <-f.watches
+			if waitTime := time.Since(pausedAt); waitTime > watchTimeout+maxRetryDelay {
+				t.Fatalf("the node left the replica %v after pause %d, expected about %v", waitTime, pauseCount, watchTimeout)
+			}
+		}
+	})
+}
+
 func TestSlowSnapshotDoesNotTimeOut(t *testing.T) {
 	runConnected(t, func(_ *testing.T, f *fixture, watch *openWatch) {
 		for chunk := range slices.Chunk(encodeUpdate(newSnapshot(11)), 10) {

@@ -17,8 +17,10 @@ const (
 	// The timeout doubles, up to maxWatchTimeout, each time that as many watches have timed out as there are replicas.
 	maxDoublingCount = 4
 	maxWatchTimeout  = watchTimeout << maxDoublingCount
-	// timeoutResetTime without a silence of watchTimeout restores the initial timeout.
-	timeoutResetTime = 5 * time.Second
+	// A watch whose first heartbeats are timely restores the initial timeout, because the earlier replicas have then
+	// failed and this one is not overloaded. After a silence of watchTimeout it must be timely for timeoutResetTime.
+	firstHeartbeatsTime = nodeapi.HeartbeatInterval
+	timeoutResetTime    = 5 * time.Second
 )
 
 var errWatchTimeout = errors.New("no update or heartbeat")
@@ -31,12 +33,14 @@ type silenceTimer struct {
 	timeoutCount int
 	cancelWatch  context.CancelCauseFunc
 	timer        *time.Timer
-	// timelySince is the start of the watch, or the end of its last wait that reached watchTimeout.
-	timelySince, waitingSince time.Time
+	waitingSince time.Time
+	// resetAt is when the watch restores the initial timeout. It is zero until the replica has answered.
+	resetAt time.Time
 }
 
 func (s *silenceTimer) startWatch(cancel context.CancelCauseFunc) {
-	s.cancelWatch, s.timelySince = cancel, time.Now()
+	s.cancelWatch = cancel
+	s.resetAt = time.Time{}
 }
 
 // startWait and endWait enclose each wait for the replica, so the node's own work never counts as silence.
@@ -50,8 +54,10 @@ func (s *silenceTimer) endWait() {
 	case !s.timer.Stop():
 		s.timeoutCount++
 	case now.Sub(s.waitingSince) >= watchTimeout:
-		s.timelySince = now
-	case now.Sub(s.timelySince) >= timeoutResetTime:
+		s.resetAt = now.Add(timeoutResetTime)
+	case s.resetAt.IsZero():
+		s.resetAt = now.Add(firstHeartbeatsTime)
+	case !now.Before(s.resetAt):
 		s.timeoutCount = 0
 	}
 }
