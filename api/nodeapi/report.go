@@ -30,6 +30,10 @@ type Report struct {
 	// StarvingParents lists the keys of the links that are up, but over which a primary parent has sent
 	// no packet of some stream for 300 ms, while the node's detour delivers it.
 	StarvingParents []string `json:"starving_parents,omitempty"`
+	// StallAges holds how long ago the node's recent stalls ended. Their effect on its links is no fault of the circuits.
+	StallAges []time.Duration `json:"stall_ages_ns,omitempty"`
+	// IsOverloaded is set while the node lacks CPU time.
+	IsOverloaded bool `json:"overloaded,omitempty"`
 	// InputFaults is added by the process that runs the node.
 	InputFaults []InputFault `json:"input_faults,omitempty"`
 	// Finishes holds the ends of native transmissions that no earlier report has carried, by stream number. The agent adds it.

@@ -22,6 +22,8 @@ type Health struct {
 	unstableLinks []string
 	// flappingLinks holds the sorted ids of the links that are recorded as down again and again.
 	flappingLinks []string
+	// stalledLinks holds the links whose present outage a stall of one of their ends explains.
+	stalledLinks []string
 	// failedLinks is flappingLinks with the links that stay degraded.
 	failedLinks []string
 	// bypassedLinks is failedLinks without the degrades of overloaded nodes. A link leaves it once it is stable.

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -39,4 +40,9 @@ func listNodeIDs(graph *topology.Graph, nodes []topology.NodeIndex) []string {
 		ids[offset] = graph.NodeID(node)
 	}
 	return ids
+}
+
+// mergeIDs returns the sorted union of a and b.
+func mergeIDs(a, b []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }

@@ -35,10 +35,11 @@ type churn struct {
 
 func (c churn) isActive() bool { return len(c.dampedLinks) > 0 }
 
-// recordOutage notes that exactly the links in downIDs are recorded as down.
-func (t *churnTracker) recordOutage(now time.Time, downIDs []string) churn {
-	t.outages.recordFaults(now, downIDs, churnStableTime)
-	damped := t.outages.listIDs(func(r faultRecord) bool { return !r.isActive || now.Sub(r.startedAt) < linkStableTime })
+// assessChurn follows each change of t.outages.
+func (t *churnTracker) assessChurn(now time.Time) churn {
+	damped := t.outages.listIDs(func(r faultRecord) bool {
+		return r.countCircuitFaults() > 0 && (!r.isActive || now.Sub(r.getLatest().startedAt) < linkStableTime)
+	})
 	if len(damped) < churnFailureCount || (!t.current.isActive() && t.countRecentFailureTimes(now) < churnFailureCount) {
 		t.current = churn{}
 		return t.current
@@ -56,8 +57,8 @@ func (t *churnTracker) recordOutage(now time.Time, downIDs []string) churn {
 func (t *churnTracker) countRecentFailureTimes(now time.Time) int {
 	times := map[time.Time]bool{}
 	for _, record := range t.outages {
-		if now.Sub(record.startedAt) < replanDuration {
-			times[record.startedAt] = true
+		if latest := record.getLatest(); !latest.isStall && now.Sub(latest.startedAt) < replanDuration {
+			times[latest.startedAt] = true
 		}
 	}
 	return len(times)

@@ -32,7 +32,7 @@ func (r ReplanStream) decide(in Input) (Decision, error) {
 		return Decision{}, nil
 	}
 	in = in.selectAllTime()
-	in.State = in.Health.avoidBypassedLinks(in.Health.dampOutage(in.State))
+	in.State = in.Health.selectReplanConditions(in.State)
 	in = in.selectStream(stream)
 	in.searchesForBypass = r.isRetry
 	if r.IsCutOff {

@@ -25,28 +25,66 @@ const (
 type faultHistory map[string]faultRecord
 
 type faultRecord struct {
-	count    int
+	// faults holds the latest ones, oldest first. It is never empty.
+	faults []fault
+	// isActive is set while the last of them goes on.
 	isActive bool
 	// hasLasted is set once one of the faults has been active for lastingFaultTime.
-	hasLasted             bool
-	startedAt, lastSeenAt time.Time
+	hasLasted bool
 }
 
-func (r faultRecord) isRecurring() bool { return r.count >= recurringFaultCount }
+type fault struct {
+	startedAt, lastSeenAt time.Time
+	// isStall is set if a stall of one of the link's ends explains the fault.
+	isStall bool
+}
+
+func (r faultRecord) getLatest() *fault { return &r.faults[len(r.faults)-1] }
+
+func (r faultRecord) countCircuitFaults() (count int) {
+	for _, fault := range r.faults {
+		if !fault.isStall {
+			count++
+		}
+	}
+	return count
+}
+
+func (r faultRecord) isRecurring() bool { return r.countCircuitFaults() >= recurringFaultCount }
 
 // recordFaults notes that exactly the links in activeIDs have a fault now. It forgets a link that has had none for stableTime.
 func (h faultHistory) recordFaults(now time.Time, activeIDs []string, stableTime time.Duration) {
 	for _, id := range activeIDs {
 		record := h[id]
 		if !record.isActive {
-			record.count, record.startedAt, record.isActive = record.count+1, now, true
+			record.faults = append(record.faults[max(0, len(record.faults)-recurringFaultCount):], fault{startedAt: now})
 		}
-		record.lastSeenAt, record.hasLasted = now, record.hasLasted || now.Sub(record.startedAt) >= lastingFaultTime
+		record.getLatest().lastSeenAt = now
+		record.hasLasted = record.hasLasted || now.Sub(record.getLatest().startedAt) >= lastingFaultTime
 		h[id] = record
 	}
 	for id, record := range h {
 		record.isActive = slices.Contains(activeIDs, id)
-		if h[id] = record; now.Sub(record.lastSeenAt) >= stableTime {
+		h[id] = record
+		if now.Sub(record.getLatest().lastSeenAt) >= stableTime {
+			delete(h, id)
+		}
+	}
+}
+
+// discountStalls marks the faults that a stall explains, and forgets them once they have ended.
+// A fault that outlasts reprotectionDelay has another cause.
+func (h faultHistory) discountStalls(health *Health) {
+	for id, record := range h {
+		for index := range record.faults {
+			fault := &record.faults[index]
+			isBrief := fault.lastSeenAt.Sub(fault.startedAt) < reprotectionDelay
+			fault.isStall = isBrief && (fault.isStall || health.isExplainedByStall(id, fault.startedAt))
+		}
+		latest := *record.getLatest()
+		record.faults = slices.DeleteFunc(record.faults, func(f fault) bool { return f.isStall && (!record.isActive || f != latest) })
+		h[id] = record
+		if len(record.faults) == 0 {
 			delete(h, id)
 		}
 	}
@@ -76,7 +114,8 @@ func loadLinkFaults(current *state.State) *linkFaults {
 	var down, degraded []string
 	recordFaults := func(at time.Time) {
 		faults.outages.recordFaults(at, down, linkStableTime)
-		faults.churn.recordOutage(at, down)
+		faults.churn.outages.recordFaults(at, down, churnStableTime)
+		faults.churn.assessChurn(at)
 		faults.degrades.recordFaults(at, degraded, linkStableTime)
 		faults.impairments.recordFaults(at, slices.Concat(down, degraded), linkStableTime)
 	}
@@ -99,7 +138,7 @@ func loadLinkFaults(current *state.State) *linkFaults {
 	return faults
 }
 
-// assessStability sets the unstableLinks, flappingLinks, bypassedLinks, failedLinks and churn of health.
+// assessStability sets the unstableLinks, flappingLinks, stalledLinks, bypassedLinks, failedLinks and churn of health.
 func (m *Monitor) assessStability(now time.Time, health *Health, current *state.State) {
 	degraded, degradedCircuits := health.listDegradedIDs(current.ListDegradedLinks()), health.listDegradedCircuits()
 	impaired := slices.Clone(degraded)
@@ -120,12 +159,15 @@ func (m *Monitor) assessStability(now time.Time, health *Health, current *state.
 		m.faults = loadLinkFaults(current)
 	}
 	m.faults.outages.recordFaults(now, down, linkStableTime)
+	m.faults.outages.discountStalls(health)
 	m.faults.impairments.recordFaults(now, impaired, linkStableTime)
 	m.faults.degrades.recordFaults(now, degraded, linkStableTime)
 	m.faults.circuitDegrades.recordFaults(now, degradedCircuits, linkStableTime)
-	mergeIDs := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
+	health.stalledLinks = m.faults.outages.listIDs(func(r faultRecord) bool { return r.getLatest().isStall })
 	flapping := m.faults.outages.listIDs(faultRecord.isRecurring)
-	health.churn = m.faults.churn.recordOutage(now, down)
+	m.faults.churn.outages.recordFaults(now, down, churnStableTime)
+	m.faults.churn.outages.discountStalls(health)
+	health.churn = m.faults.churn.assessChurn(now)
 	if health.churn.isActive() {
 		flapping = health.churn.avoidedLinks
 	}
@@ -140,16 +182,13 @@ func (m *Monitor) assessStability(now time.Time, health *Health, current *state.
 
 // listDegradedCircuits returns the ids of the degraded links whose ends both keep up. A bypass of any other could sustain an overload (I14).
 func (h *Health) listDegradedCircuits() (ids []string) {
-	if len(h.degradedLinks) == 0 {
-		return nil
-	}
-	overloadedIDs := h.listSheddingIDs()
+	var lateNodes []topology.NodeIndex
 	for _, link := range h.degradedLinks {
 		if degrade := h.links[link].degrade; degrade.reason == degradePeerLate {
-			overloadedIDs = append(overloadedIDs, h.graph.NodeID(h.graph.Arc(degrade.arc).From))
+			lateNodes = append(lateNodes, h.graph.Arc(degrade.arc).From)
 		}
 	}
-	isOverloaded := func(node topology.NodeIndex) bool { return slices.Contains(overloadedIDs, h.graph.NodeID(node)) }
+	isOverloaded := func(node topology.NodeIndex) bool { return h.isOverloaded(node) || slices.Contains(lateNodes, node) }
 	for _, link := range h.degradedLinks {
 		if arc := h.links[link].degrade.arc; !isOverloaded(h.graph.Arc(arc).From) && !isOverloaded(h.graph.Arc(arc).To) {
 			ids = append(ids, h.graph.LinkID(arc.Link()))

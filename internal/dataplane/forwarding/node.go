@@ -24,6 +24,7 @@ type nodeMonitor struct {
 	rejoinEnd monotime.Time
 	// isDegraded is the result of isNodeDegraded in the current Step.
 	isDegraded bool
+	stalls     stallLog
 }
 
 // GetPause is the node's one detector of its own pauses. It returns for how long the node has not
@@ -39,6 +40,7 @@ func (e *Engine) updateNode(now monotime.Time, pause time.Duration) {
 	e.node.startedAt = cmp.Or(e.node.startedAt, now)
 	if max(pause, e.load.lag) >= plan.MaxLateness {
 		e.node.rejoinEnd = now.Add(rejoinTime)
+		e.node.stalls.recordStall(now)
 		e.applyNodeInput(now, protection.Stall)
 		e.extendCaches(now, pause)
 	} else if e.node.state != protection.Joined && now >= e.node.rejoinEnd {

@@ -22,6 +22,7 @@ func (e *Engine) AddToReport(report *nodeapi.Report) {
 	report.ShedStreams = append(report.ShedStreams, e.listShedStreams()...)
 	slices.Sort(report.DetouredStreams)
 	slices.Sort(report.ShedStreams)
+	e.addLateness(report)
 }
 
 // Add adds the counters of another shard. OverloadTime becomes that of the shard that has the most.

@@ -129,6 +129,7 @@ func (e *Engine) ListLinks() []LinkStatus {
 // BuildReport returns the engine's part of a report to the managers, for the table at position installed.
 func (e *Engine) BuildReport(installed nodeapi.Position) nodeapi.Report {
 	report := nodeapi.Report{Installed: installed, Unconfirmed: e.listUnconfirmed(), DetouredStreams: e.ListDetouredStreams(), ShedStreams: e.listShedStreams()}
+	e.addLateness(&report)
 	for _, status := range e.ListLinks() {
 		report.Links = append(report.Links, nodeapi.LinkState{
 			Peer: status.Peer, LinkID: status.LinkID, Up: status.Up, Delay: status.Delay, Test: status.Test,
