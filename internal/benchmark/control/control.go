@@ -47,6 +47,8 @@ type PhaseResult struct {
 	Recovery *Recovery `json:"recovery,omitempty"`
 	// FirstAcknowledgementSeconds is the time from a failure of managers until a create succeeds.
 	FirstAcknowledgementSeconds float64 `json:"first_acknowledgement_s,omitempty"`
+	// ReplannedCount counts the lasting streams that got a new generation during the stalls.
+	ReplannedCount int `json:"replanned_stream_count,omitempty"`
 	// Reads has the latencies of the dashboard and the scraper, by document.
 	Reads map[string]Latencies `json:"reads"`
 	// ElectionCount is the rise of the Raft term.
@@ -83,6 +85,7 @@ var phases = []phase{
 	{name: "three-relays", run: (*benchmark).killThreeRelays},
 	{name: "leader-death", run: (*benchmark).killLeader, stopsManagers: true},
 	{name: "restart", run: (*benchmark).restartManagers, stopsManagers: true},
+	{name: "stalls", run: (*benchmark).sendRequestsDuringStalls},
 	{name: "flapping", run: (*benchmark).createDuringFlaps},
 	{name: "bookings", run: (*benchmark).bookWeek},
 }

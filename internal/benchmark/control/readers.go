@@ -22,6 +22,7 @@ type periodicRead struct {
 var periodicReads = []periodicRead{
 	{"overview", "/dashboard/v1/overview?limit=100", time.Second},
 	{"events", "/v1/events?limit=200", time.Second},
+	{"status", "/v1/status", 2 * time.Second},
 	{"nodes", "/v1/nodes", 2 * time.Second},
 	{"links", "/v1/links", 2 * time.Second},
 	{"metrics", "/metrics", 5 * time.Second},

@@ -25,8 +25,8 @@ type Network struct {
 
 	// nodes maps the id of each running node to its *node.
 	nodes sync.Map
-	// cutLinks has a [2]string of node ids for each direction of a link that is cut.
-	cutLinks sync.Map
+	// cutLinks and degradedLinks have a [2]string of node ids for each direction of a link that is cut or degraded.
+	cutLinks, degradedLinks sync.Map
 	// measurements maps a node's id to its MeasureFunc.
 	measurements sync.Map
 }
@@ -61,7 +61,8 @@ func (n *Network) signalChange(id string) {
 
 func (n *Network) isLinkUp(id, peerID string) bool {
 	_, isCut := n.cutLinks.Load([2]string{id, peerID})
-	return !isCut && n.findNode(peerID) != nil
+	peer := n.findNode(peerID)
+	return !isCut && peer != nil && !peer.isStalled.Load()
 }
 
 // AssignAddresses returns topology with managerCount managers and an address for each node. It uses

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -21,6 +22,9 @@ type node struct {
 	id      string
 	isOnAir bool
 	changes chan struct{}
+	// stallMutex is held exclusively while isStalled is set.
+	stallMutex sync.RWMutex
+	isStalled  atomic.Bool
 
 	mutex    sync.Mutex
 	position nodeapi.Position
@@ -74,6 +78,8 @@ func (n *node) getPosition() nodeapi.Position {
 }
 
 func (n *node) Apply(_ context.Context, update *nodeapi.Update) error {
+	n.stallMutex.RLock()
+	defer n.stallMutex.RUnlock()
 	now := time.Now()
 	n.network.UpdateCount.Add(1)
 	if len(update.Streams) > 0 {
@@ -123,6 +129,8 @@ func (n *node) confirmGeneration(confirmed nodeapi.StreamGeneration) {
 }
 
 func (n *node) BuildReport(_ context.Context, hasMeasurements bool) (*nodeapi.Report, error) {
+	n.stallMutex.RLock()
+	defer n.stallMutex.RUnlock()
 	n.network.ReportCount.Add(1)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -133,6 +141,7 @@ func (n *node) BuildReport(_ context.Context, hasMeasurements bool) (*nodeapi.Re
 			state.DownReason = "timeout"
 		} else if n.isOnAir {
 			state.Delay = link.Delay + rand.N(delayNoise)
+			state.DegradeReason = n.network.getDegradeReason(n.id, link.Peer)
 		}
 		report.Links = append(report.Links, state)
 	}
