@@ -67,7 +67,7 @@ func newPlanRequest(graph *topology.Graph, stream *state.Stream) planner.Request
 }
 
 // planRequested returns the generations that implement stream.Spec: a base, and
-// a bypass if the base uses anything that is drained or down, other than a damped link.
+// a bypass if the base uses anything that is drained or down, other than briefly during churn.
 func (in Input) planRequested(stream *state.Stream) ([]state.Generation, *refusedPlan) {
 	base, refused := in.planBase(stream)
 	if refused != nil {
@@ -75,12 +75,14 @@ func (in Input) planRequested(stream *state.Stream) ([]state.Generation, *refuse
 	}
 	base.IsExposedByDrain = stream.Spec.AllowExposed && in.State.HasClusterVersion(nodeapi.ClusterVersion3) && isExposedByDrain(in.State, base.Plan)
 	generations := []state.Generation{base}
-	if in.State.Excluded().Intersects(base.Plan) || in.Health.dampOutage(in.State).Outage().Intersects(base.Plan) {
-		if bypass, err := in.planBypass(stream, base); err == nil {
+	damped := in
+	damped.State = in.Health.dampOutage(in.State)
+	if in.State.Excluded().Intersects(base.Plan) || damped.State.Outage().Intersects(base.Plan) {
+		if bypass, err := damped.planBypass(stream, base); err == nil {
 			generations = append(generations, bypass)
 		}
 	}
-	if generations, refused = in.reconnectRequested(generations); refused != nil {
+	if generations, refused = damped.reconnectRequested(generations); refused != nil {
 		return nil, refused
 	}
 	return generations, in.checkHigherRate(stream, generations)

@@ -17,7 +17,8 @@ type Health struct {
 	records    []*nodeRecord
 	assessedAt time.Time
 	*linkAssessment
-	isOutageStable bool
+	// stableOutage is outage, or its lasting part during churn. It is nil until that has stayed the same for outageStableTime.
+	stableOutage *coverage.Outage
 	// unstableLinks holds the sorted ids of the links that are degraded, or are degraded or down again and again.
 	unstableLinks []string
 	// flappingLinks holds the sorted ids of the links that are recorded as down again and again.

@@ -1,83 +1,169 @@
 package admission
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// The network has churn while links fail so often that each bypass would be outdated before the last stream has one. Plans and
-// reads then follow the set of those links, which is steady, and not each link's state. See journal/managers-at-growth.md.
+// The network has churn while links and nodes fail so often that each bypass would be outdated before the last stream has one.
+// Plans, uncovered arcs and exposures then follow only the failures that last. See journal/churn.md.
 const (
-	// Churn starts when different links have failed at churnFailureCount different times within replanDuration.
-	// It ends when fewer links than that have failed within churnStableTime.
+	// Churn starts when different elements have failed at churnFailureCount different times within replanDuration.
+	// It ends when fewer elements than that have failed briefly within churnStableTime.
 	churnFailureCount = 8
 	churnStableTime   = 3 * linkStableTime
+	// A plan avoids the churning links only if they are at most 1/maxChurningShareDivisor of all links.
+	maxChurningShareDivisor = 8
 )
 
 // churnTracker is not safe for concurrent use.
 type churnTracker struct {
-	outages faultHistory
-	// current is empty without churn. Its avoidedLinks was last replaced at updatedAt.
+	// links and nodes hold the outages of each kind of element.
+	links, nodes faultHistory
+	// current.avoidedLinks was last replaced at updatedAt.
 	current   churn
 	updatedAt time.Time
 }
 
-// churn is immutable. Both lists are sorted.
+// churn is immutable, and zero without churn. Its lists are sorted.
 type churn struct {
-	// dampedLinks holds the links whose failures start no plan. A link leaves it once it has been down for linkStableTime.
-	dampedLinks []string
-	// avoidedLinks is dampedLinks as it was up to linkStableTime ago, because each change of it concerns nearly every stream.
+	// briefCount counts the elements that have failed briefly within churnStableTime.
+	briefCount int
+	// lastingIDs holds the nodes and links whose present outage has outlasted the brief ones.
+	lastingIDs []string
+	// churningLinks holds the links with a brief outage that no stall explains. It is empty if they are too many to avoid.
+	churningLinks []string
+	// avoidedLinks is churningLinks as it was up to linkStableTime ago, because each change of it concerns nearly every stream.
+	// It is empty unless most failures recur on those links, because a bypass would otherwise cure nothing.
 	avoidedLinks []string
 }
 
-func (c churn) isActive() bool { return len(c.dampedLinks) > 0 }
+func (c churn) isActive() bool { return c.briefCount > 0 }
 
-// assessChurn follows each change of t.outages.
-func (t *churnTracker) assessChurn(now time.Time) churn {
-	damped := t.outages.listIDs(func(r faultRecord) bool {
-		return r.countCircuitFaults() > 0 && (!r.isActive || now.Sub(r.getLatest().startedAt) < linkStableTime)
-	})
-	if len(damped) < churnFailureCount || (!t.current.isActive() && t.countRecentFailureTimes(now) < churnFailureCount) {
+// recordOutage notes what is down now. A link leaves outage while one of its ends is in it, which does not end its fault.
+func (t *churnTracker) recordOutage(now time.Time, health *Health, outage *coverage.Outage) {
+	var linkIDs, nodeIDs []string
+	for _, id := range outage.IDs() {
+		if _, isLink := health.graph.FindLink(id); isLink {
+			linkIDs = append(linkIDs, id)
+		} else {
+			nodeIDs = append(nodeIDs, id)
+		}
+	}
+	for _, id := range t.links.listIDs(func(r faultRecord) bool { return r.isActive }) {
+		if link, found := health.graph.FindLink(id); found && outage.BlocksArc(link.Arcs()[0]) && !outage.ContainsLink(link) {
+			linkIDs = append(linkIDs, id)
+		}
+	}
+	t.links.recordFaults(now, linkIDs, churnStableTime)
+	t.links.markStalls(health)
+	t.nodes.recordFaults(now, nodeIDs, churnStableTime)
+}
+
+// assessChurn follows each change of t.links and t.nodes.
+func (t *churnTracker) assessChurn(now time.Time, graph *topology.Graph) churn {
+	isBrief := func(r faultRecord) bool { return r.getLatest().getDuration() < linkStableTime }
+	next := churn{briefCount: len(t.links.listIDs(isBrief)) + len(t.nodes.listIDs(isBrief))}
+	if next.briefCount < churnFailureCount || (!t.current.isActive() && t.countRecentFailureTimes(now) < churnFailureCount) {
 		t.current = churn{}
 		return t.current
 	}
-	slices.Sort(damped)
-	if !t.current.isActive() || now.Sub(t.updatedAt) >= linkStableTime {
-		t.current.avoidedLinks = damped
+	lastingNodes := coverage.NewOutage(graph, t.nodes.listLastingIDs()...)
+	next.lastingIDs = mergeIDs(lastingNodes.IDs(), slices.DeleteFunc(t.links.listLastingIDs(), func(id string) bool {
+		link, found := graph.FindLink(id)
+		return !found || lastingNodes.BlocksArc(link.Arcs()[0])
+	}))
+	churning := t.links.listIDs(func(r faultRecord) bool { return isBrief(r) && r.countCircuitFaults() > 0 })
+	if len(churning) <= graph.LinkCount()/maxChurningShareDivisor {
+		next.churningLinks = slices.Sorted(slices.Values(churning))
+	}
+	next.avoidedLinks = t.current.avoidedLinks
+	if len(next.avoidedLinks) == 0 || now.Sub(t.updatedAt) >= linkStableTime {
+		next.avoidedLinks = nil
+		if t.areFailuresRecurring(now) {
+			next.avoidedLinks = next.churningLinks
+		}
 		t.updatedAt = now
 	}
-	t.current.dampedLinks = damped
-	return t.current
+	t.current = next
+	return next
+}
+
+// listLastingIDs returns the elements whose fault is active, and has lasted for twice as long as any brief one that has ended.
+func (h faultHistory) listLastingIDs() []string {
+	var longestBrief time.Duration
+	for _, record := range h {
+		for index, fault := range record.faults {
+			hasEnded := !record.isActive || index < len(record.faults)-1
+			if hasEnded && fault.getDuration() < linkStableTime {
+				longestBrief = max(longestBrief, fault.getDuration())
+			}
+		}
+	}
+	minDuration := min(2*longestBrief, linkStableTime)
+	return h.listIDs(func(r faultRecord) bool { return r.isActive && r.getLatest().getDuration() >= minDuration })
+}
+
+// areFailuresRecurring reports whether most circuits that have failed within linkStableTime had failed before.
+func (t *churnTracker) areFailuresRecurring(now time.Time) bool {
+	var firstCount, recurringCount int
+	for _, record := range t.links {
+		switch latest := record.getLatest(); {
+		case latest.isStall || now.Sub(latest.startedAt) >= linkStableTime:
+		case record.countCircuitFaults() > 1:
+			recurringCount++
+		default:
+			firstCount++
+		}
+	}
+	return recurringCount > firstCount
 }
 
 // countRecentFailureTimes counts the links of one duct, or of one relay that returns, once.
 func (t *churnTracker) countRecentFailureTimes(now time.Time) int {
 	times := map[time.Time]bool{}
-	for _, record := range t.outages {
-		if latest := record.getLatest(); !latest.isStall && now.Sub(latest.startedAt) < replanDuration {
-			times[latest.startedAt] = true
+	for _, history := range [...]faultHistory{t.links, t.nodes} {
+		for _, record := range history {
+			if latest := record.getLatest(); now.Sub(latest.startedAt) < replanDuration {
+				times[latest.startedAt] = true
+			}
 		}
 	}
 	return len(times)
 }
 
-// dampOutage returns current without the failures of the damped links. h may be nil.
+// dampOutage returns current with only the lasting failures, during churn. h may be nil.
 func (h *Health) dampOutage(current *state.State) *state.State {
 	if h == nil || !h.churn.isActive() {
 		return current
 	}
-	return current.SelectOutageWithout(h.churn.dampedLinks)
+	// The selection for a booking has no outage.
+	return current.SelectOutage(slices.DeleteFunc(slices.Clone(h.churn.lastingIDs), func(id string) bool {
+		link, isLink := current.Graph().FindLink(id)
+		return !slices.Contains(current.Outage().IDs(), id) && (!isLink || !current.Outage().BlocksArc(link.Arcs()[0]))
+	}))
 }
 
-// ListChurningCircuits returns the damped backbone links, which the base plan of a new stream should avoid. h may be nil.
+// ListChurnWarnings tells that brief failures are being ignored, if they are.
+func (h *Health) ListChurnWarnings() []string {
+	if !h.churn.isActive() {
+		return nil
+	}
+	return []string{fmt.Sprintf("%d links and nodes have failed briefly within %v; bypasses and exposed_failures follow only lasting or recurring failures",
+		h.churn.briefCount, churnStableTime)}
+}
+
+// ListChurningCircuits returns the churning backbone links, which the base plan of a new stream should avoid. h may be nil.
 func (h *Health) ListChurningCircuits() []string {
 	if h == nil {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(h.churn.dampedLinks), func(id string) bool {
+	return slices.DeleteFunc(slices.Clone(h.churn.churningLinks), func(id string) bool {
 		link, found := h.graph.FindLink(id)
 		return !found || !h.graph.IsBackbone(link.Arcs()[0])
 	})

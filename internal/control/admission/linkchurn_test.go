@@ -2,6 +2,8 @@ package admission_test
 
 import (
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -18,10 +20,11 @@ type churningCluster struct {
 	*cluster
 	linkIDs, siteIDs []string
 	stepCount        int
+	recoveryTimes    map[string]time.Time
 }
 
 func newChurningCluster(t *testing.T) *churningCluster {
-	c := &churningCluster{cluster: newCluster(t, parseTopology(t, workload.PalomarTopology))}
+	c := &churningCluster{cluster: newCluster(t, parseTopology(t, workload.PalomarTopology)), recoveryTimes: map[string]time.Time{}}
 	for link := range topology.LinkIndex(c.Graph().LinkCount()) {
 		if link%10 == 0 && c.Graph().IsBackbone(link.Arcs()[0]) {
 			c.linkIDs = append(c.linkIDs, c.Graph().LinkID(link))
@@ -124,4 +127,70 @@ func TestReceiverWithOnlyFlappingLinksIsExposedToThem(t *testing.T) {
 	if !slices.Contains(exposed, accessIDs[0]) || !slices.Contains(exposed, accessIDs[1]) {
 		t.Errorf("the exposed failures are %v, expected %v among them", exposed, accessIDs)
 	}
+}
+
+// failRandomly takes a random link down in each step and a random node in every fifth, each for 0.2 to 3 s.
+func (c *churningCluster) failRandomly(duration time.Duration, afterStep func(), otherDownIDs ...string) {
+	random := rand.New(rand.NewPCG(1, uint64(c.stepCount)))
+	for range duration / stepInterval {
+		c.stepCount++
+		ids := []string{c.Graph().LinkID(topology.LinkIndex(random.IntN(c.Graph().LinkCount())))}
+		if c.stepCount%5 == 0 {
+			ids = append(ids, c.Graph().NodeID(topology.NodeIndex(random.IntN(c.Graph().NodeCount()))))
+		}
+		for _, id := range ids {
+			if _, isDown := c.recoveryTimes[id]; !isDown {
+				c.recoveryTimes[id] = c.now.Add(time.Duration(200+random.IntN(2800)) * time.Millisecond)
+			}
+		}
+		maps.DeleteFunc(c.recoveryTimes, func(_ string, at time.Time) bool { return !c.now.Before(at) })
+		c.down = slices.AppendSeq(slices.Clone(otherDownIDs), maps.Keys(c.recoveryTimes))
+		c.runStep()
+		afterStep()
+	}
+}
+
+func TestRandomBriefFailuresChangeNoTable(t *testing.T) {
+	c := newChurningCluster(t)
+	c.failRandomly(15*time.Second, func() {})
+	c.createStreamDuringChurn("new")
+	settled := slices.Clone(c.ListStreams())
+	c.failRandomly(45*time.Second, func() {
+		if c.stepCount%200 == 0 {
+			c.replaceLeader()
+		}
+	})
+	for _, before := range settled {
+		if after := c.FindStream(before.ID); after.TableRevision != before.TableRevision || !after.IsActive {
+			t.Errorf("stream %s has table revision %d and generation %d, expected an active stream with %d and %d",
+				before.ID, after.TableRevision, after.LastGeneration, before.TableRevision, before.LastGeneration)
+		}
+	}
+	follower := new(admission.Monitor).AssessHealth(c.now, c.State)
+	for name, health := range map[string]*admission.Health{"leader": c.newInput().Health, "follower": follower} {
+		if down := health.SelectFailedLinks(c.State).Outage().IDs(); len(down) > 0 || len(health.ListChurnWarnings()) != 1 {
+			t.Errorf("the exposures of the %s follow %v with the warnings %q, expected no failure and one warning", name, down, health.ListChurnWarnings())
+		}
+	}
+	if len(c.Outage().IDs()) < 10 {
+		t.Errorf("the recorded outage is %v, expected the brief failures", c.Outage().IDs())
+	}
+}
+
+func (c *churningCluster) createStreamDuringChurn(id string) {
+	c.mustSubmit(admission.CreateStream{ID: id, Spec: c.newWideSpec(0)})
+	c.expectGenerations(id, api.StreamInstalling, 1)
+}
+
+func TestLastingFailureAmongRandomOnesGetsOneConfirmedBypass(t *testing.T) {
+	c := newChurningCluster(t)
+	c.failRandomly(15*time.Second, func() {})
+	c.createStreamDuringChurn("new")
+	relay := c.getStream("new").Plan.Primary[c.siteIDs[30]]
+	c.failRandomly(9*time.Second, func() {}, relay)
+	if c.usesTarget(c.FindStream("new").Newest(), relay) {
+		t.Errorf("the newest plan still uses %s", relay)
+	}
+	c.failRandomly(30*time.Second, func() {}, relay)
+	c.expectGenerations("new", api.StreamActive, 1, 2)
 }

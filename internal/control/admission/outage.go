@@ -15,12 +15,15 @@ import (
 type recordOutage struct {
 	health *Health
 	down   []string
-	cache  *coverage.ReservationCache
+	// coverageIDs is the part of down for which uncovered arcs are assigned, unless keepsCoverage leaves them as they are.
+	coverageIDs   []string
+	keepsCoverage bool
+	cache         *coverage.ReservationCache
 }
 
 func (r recordOutage) decide(in Input) (Decision, error) {
 	outage := coverage.NewOutage(in.State.Graph(), r.down...)
-	change := &state.OutageChange{Down: outage.IDs(), UncoveredArcs: assignUncoveredArcs(in.State.SelectInstant(in.Now), outage, r.cache)}
+	change := &state.OutageChange{Down: outage.IDs(), UncoveredArcs: r.listUncoveredArcs(in)}
 	committed := in.State.Outage().IDs()
 	if slices.Equal(change.Down, committed) && !slices.ContainsFunc(in.State.ListReservedStreams(), func(stream *state.Stream) bool {
 		return !slices.Equal(stream.UncoveredArcs, change.UncoveredArcs[stream.Number])
@@ -28,6 +31,19 @@ func (r recordOutage) decide(in Input) (Decision, error) {
 		return Decision{}, nil
 	}
 	return Decision{Command: &state.Command{Outage: change, Events: r.describeChanges(in, outage)}}, nil
+}
+
+func (r recordOutage) listUncoveredArcs(in Input) map[uint32][]topology.ArcIndex {
+	if !r.keepsCoverage {
+		return assignUncoveredArcs(in.State.SelectInstant(in.Now), coverage.NewOutage(in.State.Graph(), r.coverageIDs...), r.cache)
+	}
+	uncovered := map[uint32][]topology.ArcIndex{}
+	for _, stream := range in.State.ListReservedStreams() {
+		if len(stream.UncoveredArcs) > 0 {
+			uncovered[stream.Number] = stream.UncoveredArcs
+		}
+	}
+	return uncovered
 }
 
 // describeChanges returns the events of a new outage. A link that is down leaves the outage's list while the

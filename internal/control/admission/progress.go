@@ -124,13 +124,12 @@ func (h *Health) canSwitchReceiver(stream *state.Stream, targets []state.Generat
 		return true
 	}
 	report, _ := h.GetReport(receiver)
-	delivers := func(generation state.Generation) bool { return h.outage.Delivers(generation.Plan, receiver) }
 	for _, generation := range targets {
 		isUnconfirmed := slices.ContainsFunc(generation.ListRouted(), func(routed state.Generation) bool {
 			hasLostSource := generation.Plan.RemoteBackup != nil && h.outage.ContainsNode(routed.Plan.Source)
 			return !hasLostSource && slices.Contains(report.Unconfirmed, nodeapi.StreamGeneration{Stream: stream.Number, Generation: routed.Number})
 		})
-		if isUnconfirmed && (!h.isOutageStable || delivers(generation)) {
+		if isUnconfirmed && (h.stableOutage == nil || h.stableOutage.Delivers(generation.Plan, receiver)) {
 			return false
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -39,6 +38,8 @@ type fault struct {
 	isStall bool
 }
 
+func (f fault) getDuration() time.Duration { return f.lastSeenAt.Sub(f.startedAt) }
+
 func (r faultRecord) getLatest() *fault { return &r.faults[len(r.faults)-1] }
 
 func (r faultRecord) countCircuitFaults() (count int) {
@@ -52,35 +53,49 @@ func (r faultRecord) countCircuitFaults() (count int) {
 
 func (r faultRecord) isRecurring() bool { return r.countCircuitFaults() >= recurringFaultCount }
 
-// recordFaults notes that exactly the links in activeIDs have a fault now. It forgets a link that has had none for stableTime.
+// recordFaults notes that exactly the elements in activeIDs have a fault now. It forgets one that has had none for stableTime.
 func (h faultHistory) recordFaults(now time.Time, activeIDs []string, stableTime time.Duration) {
 	for _, id := range activeIDs {
-		record := h[id]
-		if !record.isActive {
-			record.faults = append(record.faults[max(0, len(record.faults)-recurringFaultCount):], fault{startedAt: now})
-		}
-		record.getLatest().lastSeenAt = now
-		record.hasLasted = record.hasLasted || now.Sub(record.getLatest().startedAt) >= lastingFaultTime
-		h[id] = record
+		h.observeFault(now, id, true)
 	}
+	activeIDs = slices.Sorted(slices.Values(activeIDs))
 	for id, record := range h {
-		record.isActive = slices.Contains(activeIDs, id)
-		h[id] = record
+		if record.isActive {
+			_, record.isActive = slices.BinarySearch(activeIDs, id)
+			h[id] = record
+		}
 		if now.Sub(record.getLatest().lastSeenAt) >= stableTime {
 			delete(h, id)
 		}
 	}
 }
 
-// discountStalls marks the faults that a stall explains, and forgets them once they have ended.
-// A fault that outlasts reprotectionDelay has another cause.
-func (h faultHistory) discountStalls(health *Health) {
+// observeFault notes that id has a fault at now, which ends then unless staysActive is set.
+func (h faultHistory) observeFault(now time.Time, id string, staysActive bool) {
+	record := h[id]
+	if !record.isActive {
+		record.faults = append(record.faults[max(0, len(record.faults)-recurringFaultCount):], fault{startedAt: now})
+	}
+	record.isActive = staysActive
+	record.getLatest().lastSeenAt = now
+	record.hasLasted = record.hasLasted || record.getLatest().getDuration() >= lastingFaultTime
+	h[id] = record
+}
+
+// markStalls marks the faults that a stall explains. A fault that outlasts reprotectionDelay has another cause.
+func (h faultHistory) markStalls(health *Health) {
 	for id, record := range h {
 		for index := range record.faults {
 			fault := &record.faults[index]
-			isBrief := fault.lastSeenAt.Sub(fault.startedAt) < reprotectionDelay
-			fault.isStall = isBrief && (fault.isStall || health.isExplainedByStall(id, fault.startedAt))
+			fault.isStall = fault.getDuration() < reprotectionDelay && (fault.isStall || health.isExplainedByStall(id, fault.startedAt))
 		}
+	}
+}
+
+// discountStalls is markStalls that forgets the marked faults once they have ended.
+func (h faultHistory) discountStalls(health *Health) {
+	h.markStalls(health)
+	for id, record := range h {
 		latest := *record.getLatest()
 		record.faults = slices.DeleteFunc(record.faults, func(f fault) bool { return f.isStall && (!record.isActive || f != latest) })
 		h[id] = record
@@ -106,36 +121,6 @@ type linkFaults struct {
 	// circuitDegrades is the part of degrades that no overloaded node explains.
 	degrades, circuitDegrades faultHistory
 	churn                     churnTracker
-}
-
-// loadLinkFaults returns the faults that earlier leaders have recorded in the event log.
-func loadLinkFaults(current *state.State) *linkFaults {
-	faults := &linkFaults{faultHistory{}, faultHistory{}, faultHistory{}, faultHistory{}, churnTracker{outages: faultHistory{}}}
-	var down, degraded []string
-	recordFaults := func(at time.Time) {
-		faults.outages.recordFaults(at, down, linkStableTime)
-		faults.churn.outages.recordFaults(at, down, churnStableTime)
-		faults.churn.assessChurn(at)
-		faults.degrades.recordFaults(at, degraded, linkStableTime)
-		faults.impairments.recordFaults(at, slices.Concat(down, degraded), linkStableTime)
-	}
-	for event := range current.IterateEvents() {
-		ids := &down
-		if event.Kind == api.EventLinkDegraded || event.Kind == api.EventLinkDegradeEnded {
-			ids = &degraded
-		} else if event.Kind != api.EventLinkDown && event.Kind != api.EventLinkUp {
-			continue
-		}
-		if link, found := current.Graph().FindLink(event.Subject); !found || hasDrainedEndpoint(current, link) {
-			continue
-		}
-		recordFaults(event.Time)
-		if *ids = subtractIDs(*ids, []string{event.Subject}); event.Kind == api.EventLinkDown || event.Kind == api.EventLinkDegraded {
-			*ids = append(*ids, event.Subject)
-		}
-		recordFaults(event.Time)
-	}
-	return faults
 }
 
 // assessStability sets the unstableLinks, flappingLinks, stalledLinks, bypassedLinks, failedLinks and churn of health.
@@ -165,9 +150,8 @@ func (m *Monitor) assessStability(now time.Time, health *Health, current *state.
 	m.faults.circuitDegrades.recordFaults(now, degradedCircuits, linkStableTime)
 	health.stalledLinks = m.faults.outages.listIDs(func(r faultRecord) bool { return r.getLatest().isStall })
 	flapping := m.faults.outages.listIDs(faultRecord.isRecurring)
-	m.faults.churn.outages.recordFaults(now, down, churnStableTime)
-	m.faults.churn.outages.discountStalls(health)
-	health.churn = m.faults.churn.assessChurn(now)
+	m.faults.churn.recordOutage(now, health, current.Outage())
+	health.churn = m.faults.churn.assessChurn(now, health.graph)
 	if health.churn.isActive() {
 		flapping = health.churn.avoidedLinks
 	}

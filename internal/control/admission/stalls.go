@@ -57,8 +57,9 @@ func (h *Health) selectReplanConditions(current *state.State) *state.State {
 	if h == nil {
 		return current
 	}
-	if ignored := mergeIDs(h.churn.dampedLinks, h.stalledLinks); len(ignored) > 0 {
-		current = current.SelectOutageWithout(ignored)
+	current = h.dampOutage(current)
+	if len(h.stalledLinks) > 0 {
+		current = current.SelectOutage(subtractIDs(current.Outage().IDs(), h.stalledLinks))
 	}
 	return h.avoidBypassedLinks(current)
 }

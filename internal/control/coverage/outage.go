@@ -25,6 +25,8 @@ type Outage struct {
 	// contained holds the failures for which ContainsFailure is true, and isContained is indexed by failure.
 	contained   []topology.FailureIndex
 	isContained []bool
+	// containedGroups holds the risk groups in contained.
+	containedGroups []topology.FailureIndex
 
 	// These fields are computed on first use.
 	emptyOnce, pairsOnce sync.Once
@@ -50,6 +52,7 @@ func NewOutage(graph *topology.Graph, ids ...string) *Outage {
 	}
 	o.failures = slices.DeleteFunc(slices.Clone(elements), graph.IsOnlyGateway)
 	groups := o.listContainedGroups()
+	o.containedGroups = slices.Clone(groups)
 	o.contained, o.isContained = slices.Concat(elements, groups), slices.Clone(o.isDown)
 	for _, group := range groups {
 		o.isContained[group] = true
@@ -151,6 +154,19 @@ func (o *Outage) Intersects(p *plan.Plan) bool {
 	return len(o.failures) > 0 && slices.ContainsFunc(p.ListAllNodes(), func(node plan.Node) bool {
 		isNodeDown := o.ContainsNode(node.Index) && !o.graph.IsOnlyGateway(o.graph.NodeFailure(node.Index))
 		return isNodeDown || isLinkDown(node.PrimaryArc) || isLinkDown(node.BackupArc)
+	})
+}
+
+// DiffersOnPlan reports whether o and other, which must have the same graph, may affect p differently.
+func (o *Outage) DiffersOnPlan(other *Outage, p *plan.Plan) bool {
+	if !slices.Equal(o.containedGroups, other.containedGroups) {
+		return true
+	}
+	differsOnArc := func(arc topology.ArcIndex) bool {
+		return arc != topology.NoArc && o.ContainsLink(arc.Link()) != other.ContainsLink(arc.Link())
+	}
+	return slices.ContainsFunc(p.ListAllNodes(), func(node plan.Node) bool {
+		return o.ContainsNode(node.Index) != other.ContainsNode(node.Index) || differsOnArc(node.PrimaryArc) || differsOnArc(node.BackupArc)
 	})
 }
 

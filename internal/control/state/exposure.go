@@ -22,18 +22,21 @@ type exposureCache struct {
 type exposure struct {
 	graph    *topology.Graph
 	stream   *Stream
-	down     []string
+	outage   *coverage.Outage
 	failures []topology.FailureIndex
 	// These are set in place of failures, in exposureCache.cutOff and exposureCache.detours.
 	receiverIDs []string
 	detours     plan.Reservations
 }
 
-// isValid ignores the changes of stream that leave its plans and its uncovered arcs as they are.
+// isValid ignores the changes of stream that leave its plans and its uncovered arcs as they are, and those of outage outside its plans (I18).
 func (e *exposure) isValid(stream *Stream, outage *coverage.Outage) bool {
 	hasSamePlan := func(a, b Generation) bool { return a.Plan == b.Plan && a.Kind == b.Kind }
-	return slices.Equal(e.down, outage.IDs()) && (e.stream == stream ||
-		(slices.EqualFunc(e.stream.Generations, stream.Generations, hasSamePlan) && slices.Equal(e.stream.UncoveredArcs, stream.UncoveredArcs)))
+	if e.stream != stream && (!slices.EqualFunc(e.stream.Generations, stream.Generations, hasSamePlan) || !slices.Equal(e.stream.UncoveredArcs, stream.UncoveredArcs)) {
+		return false
+	}
+	return slices.Equal(e.outage.IDs(), outage.IDs()) ||
+		!slices.ContainsFunc(stream.Generations, func(generation Generation) bool { return outage.DiffersOnPlan(e.outage, generation.Plan) })
 }
 
 // SelectInstalled returns the stream without the generations that the leader has added by itself and the nodes have not confirmed.
@@ -104,7 +107,7 @@ func (s *State) listUncoveredFailures(stream *Stream, outage *coverage.Outage, c
 	if outage == s.impaired {
 		failures = append(failures, s.listVitalAvoidedLinks(stream)...)
 	}
-	cache.Store(&exposure{graph: s.graph, stream: stream, down: outage.IDs(), failures: failures})
+	cache.Store(&exposure{graph: s.graph, stream: stream, outage: outage, failures: failures})
 	return failures
 }
 
@@ -114,7 +117,7 @@ func (s *State) ListStreamDetours(stream *Stream, outage *coverage.Outage) plan.
 		return cached.detours
 	}
 	detours := outage.ListStreamDetours(ListReservedPlans(stream.Generations))
-	stream.exposure.detours.Store(&exposure{graph: s.graph, stream: stream, down: outage.IDs(), detours: detours})
+	stream.exposure.detours.Store(&exposure{graph: s.graph, stream: stream, outage: outage, detours: detours})
 	return detours
 }
 
@@ -128,7 +131,7 @@ func (s *State) listCutOffReceivers(stream *Stream) []string {
 		return cached.receiverIDs
 	}
 	ids := s.ListUnreachedReceivers(stream, s.outage)
-	stream.exposure.cutOff.Store(&exposure{graph: s.graph, stream: stream, down: s.outage.IDs(), receiverIDs: ids})
+	stream.exposure.cutOff.Store(&exposure{graph: s.graph, stream: stream, outage: s.outage, receiverIDs: ids})
 	return ids
 }
 

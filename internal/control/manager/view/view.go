@@ -58,6 +58,7 @@ func (v View) BuildStatus() api.Status {
 	for _, stream := range v.State.ListDeletedStreams() {
 		status.DrainingStreams = append(status.DrainingStreams, stream.ID)
 	}
+	status.Warnings = v.health.ListChurnWarnings()
 	status.Drains = state.DescribeDrains(v.State.ListDrains())
 	status.RecoveringStreamCount = len(v.health.ListRecoveringStreams(v.State))
 	for node := range topology.NodeIndex(graph.NodeCount()) {
