@@ -13,7 +13,7 @@ import (
 // The network has churn while links and nodes fail so often that each bypass would be outdated before the last stream has one.
 // Plans, uncovered arcs and exposures then follow only the failures that last. See journal/churn.md.
 const (
-	// Churn starts when different elements have failed at churnFailureCount different times within replanDuration.
+	// Churn starts with churnFailureCount independent failures within replanDuration.
 	// It ends when fewer elements than that have failed briefly within churnStableTime.
 	churnFailureCount = 8
 	churnStableTime   = 3 * linkStableTime
@@ -45,8 +45,10 @@ type churn struct {
 
 func (c churn) isActive() bool { return c.briefCount > 0 }
 
-// recordOutage notes what is down now. A link leaves outage while one of its ends is in it, which does not end its fault.
-func (t *churnTracker) recordOutage(now time.Time, health *Health, outage *coverage.Outage) {
+// recordOutage notes what the nodes report as down, because a leader that falls behind records only a few of the outages.
+// A link leaves the outage while one of its ends is in it, which does not end a lasting fault.
+func (t *churnTracker) recordOutage(now time.Time, health *Health) {
+	outage := health.outage
 	var linkIDs, nodeIDs []string
 	for _, id := range outage.IDs() {
 		if _, isLink := health.graph.FindLink(id); isLink {
@@ -55,8 +57,8 @@ func (t *churnTracker) recordOutage(now time.Time, health *Health, outage *cover
 			nodeIDs = append(nodeIDs, id)
 		}
 	}
-	for _, id := range t.links.listIDs(func(r faultRecord) bool { return r.isActive }) {
-		if link, found := health.graph.FindLink(id); found && outage.BlocksArc(link.Arcs()[0]) && !outage.ContainsLink(link) {
+	for _, id := range t.current.lastingIDs {
+		if link, isLink := health.graph.FindLink(id); isLink && outage.BlocksArc(link.Arcs()[0]) && !outage.ContainsLink(link) {
 			linkIDs = append(linkIDs, id)
 		}
 	}
@@ -69,7 +71,7 @@ func (t *churnTracker) recordOutage(now time.Time, health *Health, outage *cover
 func (t *churnTracker) assessChurn(now time.Time, graph *topology.Graph) churn {
 	isBrief := func(r faultRecord) bool { return r.getLatest().getDuration() < linkStableTime }
 	next := churn{briefCount: len(t.links.listIDs(isBrief)) + len(t.nodes.listIDs(isBrief))}
-	if next.briefCount < churnFailureCount || (!t.current.isActive() && t.countRecentFailureTimes(now) < churnFailureCount) {
+	if next.briefCount < churnFailureCount || (!t.current.isActive() && t.countIndependentFailures(now, graph) < churnFailureCount) {
 		t.current = churn{}
 		return t.current
 	}
@@ -124,17 +126,44 @@ func (t *churnTracker) areFailuresRecurring(now time.Time) bool {
 	return recurringCount > firstCount
 }
 
-// countRecentFailureTimes counts the links of one duct, or of one relay that returns, once.
-func (t *churnTracker) countRecentFailureTimes(now time.Time) int {
-	times := map[time.Time]bool{}
-	for _, history := range [...]faultHistory{t.links, t.nodes} {
-		for _, record := range history {
-			if latest := record.getLatest(); now.Sub(latest.startedAt) < replanDuration {
-				times[latest.startedAt] = true
-			}
+// countIndependentFailures counts the outages that began within replanDuration. A relay counts once together with its links and its gateways.
+func (t *churnTracker) countIndependentFailures(now time.Time, graph *topology.Graph) (count int) {
+	isRecent := func(r faultRecord) bool { return now.Sub(r.getLatest().startedAt) < replanDuration }
+	var nodes []topology.NodeIndex
+	for _, id := range t.nodes.listIDs(isRecent) {
+		if node, found := graph.FindNode(id); found {
+			nodes = append(nodes, node)
 		}
 	}
-	return len(times)
+	slices.Sort(nodes) // Relays are first.
+	isExplained := map[topology.NodeIndex]bool{}
+	for _, node := range nodes {
+		isNeighborDown := func(neighbor topology.Neighbor) bool { return isExplained[neighbor.Node] }
+		if graph.IsRelay(node) || !slices.ContainsFunc(graph.Neighbors(node), isNeighborDown) {
+			count++
+		}
+		isExplained[node] = true
+	}
+	for _, id := range slices.Sorted(slices.Values(t.links.listIDs(isRecent))) {
+		link, found := graph.FindLink(id)
+		if !found {
+			continue
+		}
+		if ends := graph.Arc(link.Arcs()[0]); !isExplained[ends.From] && !isExplained[ends.To] {
+			isExplained[ends.From] = true
+			isExplained[ends.To] = true
+			count++
+		}
+	}
+	return count
+}
+
+// selectLastingIDs returns the lasting failures that outage has.
+func (c churn) selectLastingIDs(graph *topology.Graph, outage *coverage.Outage) []string {
+	return slices.DeleteFunc(slices.Clone(c.lastingIDs), func(id string) bool {
+		link, isLink := graph.FindLink(id)
+		return !slices.Contains(outage.IDs(), id) && (!isLink || !outage.BlocksArc(link.Arcs()[0]))
+	})
 }
 
 // dampOutage returns current with only the lasting failures, during churn. h may be nil.
@@ -142,11 +171,7 @@ func (h *Health) dampOutage(current *state.State) *state.State {
 	if h == nil || !h.churn.isActive() {
 		return current
 	}
-	// The selection for a booking has no outage.
-	return current.SelectOutage(slices.DeleteFunc(slices.Clone(h.churn.lastingIDs), func(id string) bool {
-		link, isLink := current.Graph().FindLink(id)
-		return !slices.Contains(current.Outage().IDs(), id) && (!isLink || !current.Outage().BlocksArc(link.Arcs()[0]))
-	}))
+	return current.SelectOutage(h.churn.selectLastingIDs(current.Graph(), current.Outage()))
 }
 
 // ListChurnWarnings tells that brief failures are being ignored, if they are.

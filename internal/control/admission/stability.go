@@ -150,7 +150,7 @@ func (m *Monitor) assessStability(now time.Time, health *Health, current *state.
 	m.faults.circuitDegrades.recordFaults(now, degradedCircuits, linkStableTime)
 	health.stalledLinks = m.faults.outages.listIDs(func(r faultRecord) bool { return r.getLatest().isStall })
 	flapping := m.faults.outages.listIDs(faultRecord.isRecurring)
-	m.faults.churn.recordOutage(now, health, current.Outage())
+	m.faults.churn.recordOutage(now, health)
 	health.churn = m.faults.churn.assessChurn(now, health.graph)
 	if health.churn.isActive() {
 		flapping = health.churn.avoidedLinks

@@ -1,6 +1,7 @@
 package coverage_test
 
 import (
+	"fmt"
 	"iter"
 	"math/rand/v2"
 	"slices"
@@ -201,5 +202,31 @@ func TestRecountedDetourLoadIsTheSumOverTheStreams(t *testing.T) {
 	}
 	if correctedCount == 0 {
 		t.Error("no stream was counted twice, so the test checks nothing")
+	}
+}
+
+func TestOutagesThatDoNotDifferOnAPlanHaveTheSameEffect(t *testing.T) {
+	reserved, streams := fillSmallNetwork(t)
+	graph, random := reserved.Graph(), rand.New(rand.NewPCG(1, 2))
+	drawID := func() string { return graph.FailureID(topology.FailureIndex(random.IntN(graph.FailureCount()))) }
+	sameCount := 0
+	for range 5000 {
+		generations, sharedID := streams[random.IntN(len(streams))], drawID()
+		p := generations[0].Plan
+		first, second := coverage.NewOutage(graph, sharedID, drawID()), coverage.NewOutage(graph, sharedID, drawID())
+		if first.DiffersOnPlan(second, p) {
+			continue
+		}
+		sameCount++
+		describeEffect := func(outage *coverage.Outage) string {
+			exposed := outage.ListExposedFailures([]*plan.Plan{p}, p.ListReceivers(graph), nil)
+			return fmt.Sprint(exposed, outage.ListStreamDetours(generations), markFedNodes(graph, p, outage))
+		}
+		if describeEffect(first) != describeEffect(second) {
+			t.Fatalf("%v has the effect %s, and %v has %s", first.IDs(), describeEffect(first), second.IDs(), describeEffect(second))
+		}
+	}
+	if sameCount < 500 {
+		t.Errorf("%d pairs of outages do not differ, expected at least 500", sameCount)
 	}
 }
