@@ -2,6 +2,7 @@ package admission
 
 import (
 	"slices"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
@@ -42,12 +43,14 @@ func (r recordDegrades) decide(in Input) (Decision, error) {
 		return Decision{}, nil
 	}
 	command := &state.Command{Degrades: &state.DegradeChange{Links: degraded, SheddingNodes: shedding}, Events: r.health.describeShedding(in, shedding)}
-	for _, id := range subtractIDs(degraded, committed) {
+	startedIDs := subtractIDs(degraded, committed)
+	detoured := indexDetouredStreams(in.State, startedIDs...)
+	for _, id := range startedIDs {
 		link, _ := graph.FindLink(id)
 		started := r.health.links[link].degrade
 		ends := graph.Arc(started.arc)
 		command.Events = append(command.Events, in.newEvent(api.EventLinkDegraded, id, "from %s to %s, reason %.40q; streams whose primary tree crosses it: %d",
-			graph.NodeID(ends.From), graph.NodeID(ends.To), started.reason, len(indexDetouredStreams(in.State, id)[id])))
+			graph.NodeID(ends.From), graph.NodeID(ends.To), started.reason, len(detoured[id])))
 	}
 	for _, id := range subtractIDs(committed, degraded) {
 		message := "no longer degraded"
@@ -64,9 +67,11 @@ func (h *Health) areDegradesRecorded(current *state.State) bool {
 	return slices.Equal(h.listDegradedIDs(committed), committed) && slices.Equal(h.listSheddingIDs(), current.ListSheddingNodes())
 }
 
-func stepDegrades(applied *state.State, health *Health) []Request {
-	if health.areDegradesRecorded(applied) {
+// stepDegrades records several changes at once during churn, because each record reads every plan.
+func (r *Reconciler) stepDegrades(now time.Time, applied *state.State, health *Health) []Request {
+	if health.areDegradesRecorded(applied) || (health.churn.isActive() && now.Sub(r.degradesRecordedAt) < coverageInterval) {
 		return nil
 	}
+	r.degradesRecordedAt = now
 	return []Request{recordDegrades{health: health}}
 }

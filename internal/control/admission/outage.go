@@ -112,6 +112,9 @@ func describeRecovery(in Input, id string, detouredCount int) []api.Event {
 
 // indexDetouredStreams returns, for each of failureIDs, the ids of the streams whose primary tree crosses it. It reads each plan from memory once.
 func indexDetouredStreams(current *state.State, failureIDs ...string) map[string][]string {
+	if len(failureIDs) == 0 {
+		return nil
+	}
 	failures := make([]topology.FailureIndex, len(failureIDs))
 	for index, id := range failureIDs {
 		failures[index] = topology.NoFailure
