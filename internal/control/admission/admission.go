@@ -62,6 +62,8 @@ type Input struct {
 	retryCount int
 	// clearedPlan is the plan for which an earlier decision on the request made room, or that of a PlanSuggestion.
 	clearedPlan *plan.Plan
+	// suggestion, unless nil, may have the result of planBypass.
+	suggestion *PlanSuggestion
 	// awaitedDeletions holds the numbers of the deleted streams that the request has already waited for.
 	awaitedDeletions []uint32
 	// mustFitDeratings refuses a plan that stays on an overbooked arc.

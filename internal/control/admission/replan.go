@@ -22,6 +22,8 @@ type ReplanStream struct {
 	IsCutOff bool
 	// IsOptional tells that the stream has a partial bypass, which the request only tries to complete. Such a request follows all others.
 	IsOptional bool
+	// Suggestion may be nil.
+	Suggestion *PlanSuggestion
 	// isRetry is set if the same relays and links were unavailable at the last attempt.
 	isRetry bool
 }
@@ -35,6 +37,7 @@ func (r ReplanStream) decide(in Input) (Decision, error) {
 	in.State = in.Health.selectReplanConditions(in.State)
 	in = in.selectStream(stream)
 	in.searchesForBypass = r.isRetry
+	in.suggestion = r.Suggestion
 	if r.IsCutOff {
 		// Protection waits for a later attempt, so that the other streams' reconnections get capacity first.
 		if decision := in.reconnectReceivers(r); decision.Command != nil || !r.isRetry || in.retryCount > 0 {

@@ -21,13 +21,12 @@ type PlanSuggestion struct {
 	Plan            *plan.Plan `json:"plan"`
 	// FreeBps is the result of listFreeBps on the ledger.Ledger.ComputeBound of the state that Plan was made for.
 	FreeBps []int64 `json:"free_bps"`
+	// Bypass is set if Plan uses something that is down. For a ReplanStream, Plan is the stream's base and FreeBps is empty.
+	Bypass *BypassSuggestion `json:"bypass,omitempty"`
 }
 
-// SuggestPlan returns a base plan for a CreateStream, if it fits without a change of another stream.
+// SuggestPlan returns the plans for a CreateStream, if they fit without a change of another stream. in.State must have a topology.
 func SuggestPlan(in Input, id string, requested api.StreamSpec) (*PlanSuggestion, error) {
-	if !in.State.HasTopology() {
-		return nil, api.NewProblem(api.ProblemNoQuorum, "the cluster has no topology yet")
-	}
 	spec, err := CompleteSpec(in.State, id, requested)
 	if err != nil {
 		return nil, err
@@ -37,12 +36,18 @@ func SuggestPlan(in Input, id string, requested api.StreamSpec) (*PlanSuggestion
 	}
 	stream := &state.Stream{ID: id, Definition: state.Definition{Spec: replaceRevokedSource(in.State, spec), MTU: computeStreamMTU(in.State.Graph())}}
 	stream.Schedule = state.Schedule{Phase: in.computePhase(spec.StartAt, false), Period: computePeriod(stream)}
-	base, refused := in.selectNewStream(stream, listArcMargins(in.State.Ledger(), stream)).planBase(stream)
+	selected := in.selectNewStream(stream, listArcMargins(in.State.Ledger(), stream))
+	base, refused := selected.planBase(stream)
 	if refused != nil {
 		return nil, refused.err
 	}
 	arcs := listPlanArcs(in.State.Graph(), base.Plan, stream)
-	return &PlanSuggestion{in.State.TopologyVersion(), base.Plan, listFreeBps(in.State.Ledger().ComputeBound(stream.NewHolding(arcs)), arcs)}, nil
+	suggestion := &PlanSuggestion{TopologyVersion: in.State.TopologyVersion(), Plan: base.Plan}
+	suggestion.FreeBps = listFreeBps(in.State.Ledger().ComputeBound(stream.NewHolding(arcs)), arcs)
+	if selected.State.Outage().Intersects(base.Plan) {
+		suggestion.Bypass = in.selectStream(stream).suggestBypass(stream, base)
+	}
+	return suggestion, nil
 }
 
 // selectNewStream is selectStream with state.State.SelectNewStream.
@@ -109,6 +114,7 @@ func (in Input) planSuggested(stream *state.Stream, suggestion *PlanSuggestion) 
 		return nil
 	}
 	in.clearedPlan = suggestion.Plan
+	in.suggestion = suggestion
 	generations, refused := in.planRequested(stream)
 	if refused != nil || (in.allTime.Ledger().HasBookings() && (len(generations) > 1 || !generations[0].Plan.Equal(suggestion.Plan))) {
 		return nil

@@ -9,10 +9,15 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 )
 
+// minRemoteBacklog is the number of waiting tasks from which the followers plan. Below it the leader keeps up, and its own plans are on a newer ledger.
+const minRemoteBacklog = 64
+
 // replanTask is one ReplanStream, with the stream as it was when the request became due.
 type replanTask struct {
 	request admission.ReplanStream
 	stream  *state.Stream
+	// isRemote is set at its start if a follower should plan it.
+	isRemote bool
 }
 
 // compareHarm is negative if a must be decided before b, and thus gets scarce capacity first.
@@ -76,7 +81,8 @@ func (q *replanQueue) finishTask(task *replanTask) {
 	delete(q.tasks, task.request.ID)
 }
 
-// getDecidingLimit gives cut-off receivers every worker. Protection leaves half of them for its tables and for operators' requests.
+// getDecidingLimit gives cut-off receivers every worker. Protection leaves half of them for its tables and for operators' requests,
+// or a quarter while the followers plan.
 // Optional tasks run one at a time, because each deletion makes them due again.
 func (q *replanQueue) getDecidingLimit(task *replanTask) int {
 	switch {
@@ -84,6 +90,8 @@ func (q *replanQueue) getDecidingLimit(task *replanTask) int {
 		return q.maxDecidingCount
 	case task.request.IsOptional:
 		return 1
+	case len(q.waiting) >= minRemoteBacklog:
+		return max(min(q.maxDecidingCount, 2), q.maxDecidingCount*3/4)
 	}
 	return min(q.maxDecidingCount, max(2, q.maxDecidingCount/2))
 }
@@ -95,6 +103,7 @@ func (q *replanQueue) startTasks() {
 		if slices.ContainsFunc(q.deciding, func(other *replanTask) bool { return compareHarm(other, next) < 0 }) {
 			return
 		}
+		next.isRemote = len(q.waiting) >= minRemoteBacklog
 		q.waiting[0] = nil
 		q.waiting = q.waiting[1:]
 		q.deciding = append(q.deciding, next)

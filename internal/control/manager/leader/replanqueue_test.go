@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -10,7 +11,7 @@ import (
 
 func TestReplansAreDecidedInOrderOfHarm(t *testing.T) {
 	newTask := func(id string, priority int, isCutOff bool) *replanTask {
-		task := &replanTask{admission.ReplanStream{ID: id, IsCutOff: isCutOff}, &state.Stream{ID: id}}
+		task := &replanTask{request: admission.ReplanStream{ID: id, IsCutOff: isCutOff}, stream: &state.Stream{ID: id}}
 		task.stream.Spec.Priority = priority
 		return task
 	}
@@ -34,7 +35,7 @@ func TestReplansAreDecidedInOrderOfHarm(t *testing.T) {
 
 func TestOptionalReplansComeLastAndOneAtATime(t *testing.T) {
 	newTask := func(id string, isOptional bool) *replanTask {
-		return &replanTask{admission.ReplanStream{ID: id, IsOptional: isOptional}, &state.Stream{ID: id}}
+		return &replanTask{request: admission.ReplanStream{ID: id, IsOptional: isOptional}, stream: &state.Stream{ID: id}}
 	}
 	var startedIDs []string
 	queue := &replanQueue{maxDecidingCount: 4, tasks: map[string]*replanTask{}}
@@ -45,5 +46,24 @@ func TestOptionalReplansComeLastAndOneAtATime(t *testing.T) {
 			t.Fatalf("streams %v have started, expected %v", startedIDs, expectedIDs)
 		}
 		queue.finishTask(queue.tasks[startedIDs[len(startedIDs)-1]])
+	}
+}
+
+func TestFollowersPlanOnlyABacklog(t *testing.T) {
+	var tasks, started []*replanTask
+	for index := range minRemoteBacklog + 9 {
+		id := fmt.Sprint("s", index)
+		tasks = append(tasks, &replanTask{request: admission.ReplanStream{ID: id}, stream: &state.Stream{ID: id}})
+	}
+	queue := &replanQueue{maxDecidingCount: 8, tasks: map[string]*replanTask{}, startTask: func(task *replanTask) { started = append(started, task) }}
+	queue.addTasks(tasks)
+	if len(started) != 6 {
+		t.Errorf("%d tasks have started, expected 6", len(started))
+	}
+	for index := range tasks {
+		if isRemote := started[index].isRemote; isRemote != (index < 10) {
+			t.Errorf("isRemote of task %d is %v, expected it only for the first 10", index, isRemote)
+		}
+		queue.finishTask(started[index])
 	}
 }

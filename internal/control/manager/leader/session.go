@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -51,8 +52,8 @@ type Config struct {
 	Store   *store.Store
 	Options admission.Options
 	Logger  *slog.Logger
-	// SuggestPlan, unless nil, has another replica plan a new stream.
-	SuggestPlan func(ctx context.Context, id string, spec api.StreamSpec, churningCircuits []string) (*admission.PlanSuggestion, error)
+	// SuggestPlan, unless nil, has another replica plan a new stream or a bypass.
+	SuggestPlan func(context.Context, admission.SuggestionRequest) (*admission.PlanSuggestion, error)
 }
 
 // Session is the soft state of one leadership. It is safe for concurrent use.
@@ -64,6 +65,9 @@ type Session struct {
 	// Operators and the reconciler have separate planner pools, so that re-protection never queues behind creates.
 	// Previews of drains and deratings replan many streams, so they have a third.
 	requestPool, replanPool, previewPool *plannerPool
+
+	// remoteReplanCount counts the replans that wait for a follower.
+	remoteReplanCount atomic.Int64
 
 	streamLocks  keyedLocks
 	attemptLocks keyedLocks

@@ -275,7 +275,7 @@ func (*manualLog) ReleaseWitnesses(context.Context, ...string) error { return ni
 func TestBusyLeaderPlansOnlyForAFollowerThatHasFailed(t *testing.T) {
 	runWithSession(t, func(t *testing.T, log *manualLog) {
 		followerErr := error(api.NewProblem(api.ProblemOverloaded, "no follower is free"))
-		log.session.config.SuggestPlan = func(context.Context, string, api.StreamSpec, []string) (*admission.PlanSuggestion, error) {
+		log.session.config.SuggestPlan = func(context.Context, admission.SuggestionRequest) (*admission.PlanSuggestion, error) {
 			return nil, followerErr
 		}
 		log.session.replanPool.addCallers(log.session.requestPool.workerCount)

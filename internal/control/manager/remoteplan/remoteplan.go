@@ -1,6 +1,6 @@
-// Package remoteplan lets a busy leader have its followers plan new streams. A follower plans on its own state,
-// which may be some requests old. Its plan is only the starting point of the leader's planner, which keeps it if it meets
-// every limit and fits the leader's ledger. So no guarantee depends on a follower. See journal/managers-at-growth.md.
+// Package remoteplan lets a busy leader have its followers plan new streams and bypasses. A follower plans on its own state,
+// which may be some requests old. The leader keeps a plan only if it is valid and fits its ledger, and derives the exposures
+// from the plan itself. So no guarantee depends on a follower. See journal/managers-at-growth.md.
 package remoteplan
 
 import (
@@ -28,19 +28,11 @@ const (
 	queueTimeout = 4 * time.Second
 )
 
-// call is the body of a request. That of the response is an admission.PlanSuggestion.
-type call struct {
-	ID   string         `json:"id"`
-	Spec api.StreamSpec `json:"spec"`
-	// ChurningCircuits is that of the leader's admission.Input.
-	ChurningCircuits []string `json:"churning_circuits,omitempty"`
-}
-
 // NewHandler returns the handler of Path. It leaves a quarter of the cores to the follower's other work.
 func NewHandler(buildInput func() admission.Input) http.Handler {
 	workers := semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4)))
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		var received call
+		var received admission.SuggestionRequest
 		if err := json.NewDecoder(request.Body).Decode(&received); err != nil {
 			http.Error(response, err.Error(), http.StatusBadRequest)
 			return
@@ -53,9 +45,7 @@ func NewHandler(buildInput func() admission.Input) http.Handler {
 			return
 		}
 		defer workers.Release(1)
-		in := buildInput()
-		in.ChurningCircuits = received.ChurningCircuits
-		suggestion, err := admission.SuggestPlan(in, received.ID, received.Spec)
+		suggestion, err := received.Suggest(buildInput())
 		if err != nil {
 			http.Error(response, err.Error(), http.StatusUnprocessableEntity)
 			return
@@ -76,8 +66,8 @@ func NewClient(httpClient *http.Client, listFollowers func() []api.TopologyManag
 	return &Client{httpClient, callQueue{listFollowers: listFollowers, maxCallCount: runtime.GOMAXPROCS(0), callCounts: map[string]int{}}}
 }
 
-// SuggestPlan returns a follower's plan for the stream id. The error is an api.ProblemOverloaded if no follower became free.
-func (c *Client) SuggestPlan(ctx context.Context, id string, spec api.StreamSpec, churningCircuits []string) (*admission.PlanSuggestion, error) {
+// SuggestPlan returns a follower's answer to planRequest. The error is an api.ProblemOverloaded if no follower became free.
+func (c *Client) SuggestPlan(ctx context.Context, planRequest admission.SuggestionRequest) (*admission.PlanSuggestion, error) {
 	waiting, stopWaiting := context.WithTimeoutCause(ctx, queueTimeout,
 		api.NewProblem(api.ProblemOverloaded, "the request has waited %v for a planner; retry later", queueTimeout))
 	defer stopWaiting()
@@ -86,7 +76,7 @@ func (c *Client) SuggestPlan(ctx context.Context, id string, spec api.StreamSpec
 		return nil, err
 	}
 	defer c.queue.endCall(address)
-	body, err := json.Marshal(call{id, spec, churningCircuits})
+	body, err := json.Marshal(planRequest)
 	if err != nil {
 		return nil, err
 	}

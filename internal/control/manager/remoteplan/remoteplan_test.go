@@ -25,13 +25,13 @@ func TestFollowerReturnsThePlanOfItsState(t *testing.T) {
 		})
 	}
 	current, expected := newClient(NewHandler(func() admission.Input { return in })), must.Get(admission.SuggestPlan(in, "news", spec))
-	if actual, err := current.SuggestPlan(t.Context(), "news", spec, nil); err != nil || !actual.Plan.Equal(expected.Plan) || actual.TopologyVersion != 1 {
+	if actual, err := current.SuggestPlan(t.Context(), admission.SuggestionRequest{ID: "news", Spec: &spec}); err != nil || !actual.Plan.Equal(expected.Plan) || actual.TopologyVersion != 1 {
 		t.Errorf("the suggestion is %+v with error %v, expected %+v", actual, err, expected)
 	}
-	if actual, err := current.SuggestPlan(t.Context(), "news", api.StreamSpec{Source: "unknown"}, nil); err == nil {
+	if actual, err := current.SuggestPlan(t.Context(), admission.SuggestionRequest{ID: "news", Spec: &api.StreamSpec{Source: "unknown"}}); err == nil {
 		t.Errorf("an invalid specification got %+v, expected an error", actual)
 	}
-	if actual, err := newClient(http.NotFoundHandler()).SuggestPlan(t.Context(), "news", spec, nil); err == nil {
+	if actual, err := newClient(http.NotFoundHandler()).SuggestPlan(t.Context(), admission.SuggestionRequest{ID: "news", Spec: &spec}); err == nil {
 		t.Errorf("a follower of an earlier release gave %+v, expected an error", actual)
 	}
 }

@@ -1,0 +1,111 @@
+package admission
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/planner"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+// SuggestionRequest asks another replica for the plans of one stream. It has what only the leader knows.
+type SuggestionRequest struct {
+	ID string `json:"id"`
+	// Spec is that of a new stream. Without it, the request is for a bypass of the existing one.
+	Spec *api.StreamSpec `json:"spec,omitempty"`
+	// NeedsSearch is set if a partial repair of the base plan is not enough.
+	NeedsSearch bool `json:"needs_search,omitempty"`
+	// Down and AvoidedLinks are what a bypass must avoid, besides the drains.
+	Down             []string `json:"down,omitempty"`
+	AvoidedLinks     []string `json:"avoided_links,omitempty"`
+	ChurningCircuits []string `json:"churning_circuits,omitempty"`
+}
+
+// BypassSuggestion is a bypass of the Plan of a PlanSuggestion. The leader checks it without the planner.
+type BypassSuggestion struct {
+	Plan      *plan.Plan `json:"plan"`
+	IsPartial bool       `json:"partial,omitempty"`
+	// UnavailableIDs is what it was planned around.
+	UnavailableIDs []string `json:"unavailable"`
+}
+
+// NewSuggestionRequest returns the request for r.Suggestion.
+func (r CreateStream) NewSuggestionRequest(in Input) SuggestionRequest {
+	request := SuggestionRequest{ID: r.ID, Spec: &r.Spec, ChurningCircuits: in.Health.ListChurningCircuits()}
+	if in.State.HasTopology() {
+		request.Down = in.Health.dampOutage(in.State).Outage().IDs()
+	}
+	return request
+}
+
+// NewSuggestionRequest returns the request for r.Suggestion, or false if r is not about a bypass of failures.
+func (r ReplanStream) NewSuggestionRequest(in Input) (_ SuggestionRequest, isUseful bool) {
+	stream, conditions := in.State.FindStream(r.ID), in.Health.selectReplanConditions(in.State)
+	if r.IsCutOff || stream == nil || stream.IsDormant() || conditions.Excluded().Intersects(stream.Base().Plan) {
+		return SuggestionRequest{}, false
+	}
+	request := SuggestionRequest{ID: r.ID, NeedsSearch: r.isRetry, Down: conditions.Outage().IDs(), AvoidedLinks: conditions.ListAvoidedLinks()}
+	return request, needsCover(stream) || conditions.Unavailable().Intersects(stream.Base().Plan)
+}
+
+// Suggest answers r from in.State, which may be older than the leader's.
+func (r SuggestionRequest) Suggest(in Input) (*PlanSuggestion, error) {
+	if !in.State.HasTopology() {
+		return nil, api.NewProblem(api.ProblemNoQuorum, "the cluster has no topology yet")
+	}
+	in.State = in.State.SelectOutage(r.Down).SelectAvoidedLinks(r.AvoidedLinks)
+	in.ChurningCircuits = r.ChurningCircuits
+	if r.Spec != nil {
+		return SuggestPlan(in, r.ID, *r.Spec)
+	}
+	stream, err := FindStream(in.State, r.ID)
+	if err != nil {
+		return nil, err
+	}
+	in = in.selectStream(stream)
+	in.searchesForBypass = r.NeedsSearch
+	bypass := in.suggestBypass(stream, stream.Base())
+	if bypass == nil {
+		return nil, errors.New("no bypass was found")
+	}
+	return &PlanSuggestion{TopologyVersion: in.State.TopologyVersion(), Plan: stream.Base().Plan, Bypass: bypass}, nil
+}
+
+// suggestBypass returns nil if there is none.
+func (in Input) suggestBypass(stream *state.Stream, base state.Generation) *BypassSuggestion {
+	bypass, err := in.planBypass(stream, base)
+	if err != nil {
+		return nil
+	}
+	return &BypassSuggestion{Plan: bypass.Plan, IsPartial: bypass.IsPartial, UnavailableIDs: in.State.Unavailable().IDs()}
+}
+
+// acceptSuggestedBypass returns the bypass of in.suggestion, if it was planned for base and the present conditions, and still fits.
+func (in Input) acceptSuggestedBypass(stream *state.Stream, base state.Generation) (bypass state.Generation, isAccepted bool) {
+	graph, unavailable := in.State.Graph(), in.State.Unavailable()
+	if in.suggestion == nil || in.suggestion.Bypass == nil || in.suggestion.TopologyVersion != in.State.TopologyVersion() {
+		return bypass, false
+	}
+	suggested := in.suggestion.Bypass
+	if !base.Plan.Equal(in.suggestion.Plan) || !slices.Equal(suggested.UnavailableIDs, unavailable.IDs()) || in.State.Excluded().Intersects(base.Plan) {
+		return bypass, false
+	}
+	if suggested.Plan == nil || suggested.Plan.Validate(graph) != nil || suggested.Plan.Source != base.Plan.Source || unavailable.Intersects(suggested.Plan) {
+		return bypass, false
+	}
+	if len(stream.Generations) > 0 && omitsServedReceiver(in.State, stream.Newest(), suggested.Plan, base.Plan.ListReceivers(graph)) {
+		return bypass, false
+	}
+	request := in.newBypassRequest(stream, base)
+	others := replaceReservations(in.State.Ledger(), request.Held, nil)
+	if len(planner.ListShortfalls(others, suggested.Plan, request)) > 0 ||
+		!in.State.Outage().FitsBesideDetours(others, listPlanArcs(graph, suggested.Plan, stream)) {
+		return bypass, false
+	}
+	bypass = newBypassGeneration(base)
+	bypass.Plan = suggested.Plan
+	bypass.IsPartial = suggested.IsPartial
+	return bypass, true
+}
