@@ -27,7 +27,11 @@ type delivery struct {
 	alarms        []api.Alarm
 	sourceVerdict verdict.Verdict
 
-	basis deliveryBasis
+	basis   deliveryBasis
+	version state.Version
+	// steadyGateways is parallel to receiverIDs. It has the only gateway of each site that is on air without any condition, and otherwise topology.NoNode.
+	receiverIDs    []string
+	steadyGateways []topology.NodeIndex
 	// network is the one that the verdicts rest on, and gateways lists those of the receivers.
 	network  *networkConditions
 	gateways []topology.NodeIndex
@@ -35,9 +39,9 @@ type delivery struct {
 	receiverRevision uint64
 }
 
-// deliveryBasis holds everything but the receivers' statuses and the network on which a delivery depends.
+// deliveryBasis holds everything but the stream's version, the receivers' statuses and the network on which a delivery depends.
 type deliveryBasis struct {
-	version                state.Version
+	streamNumber           uint32
 	schedule               verdict.Schedule
 	source                 gatewayMeasurement
 	isSettling, isOverRate bool
@@ -145,29 +149,51 @@ func (v View) describeFailovers(stream *state.Stream, siteIDs []string) []Condit
 func (v View) judgeDelivery(stream *state.Stream) (*streamVerdict, *delivery) {
 	verdicts := v.judgeInputs(stream)
 	basis := deliveryBasis{
-		version: stream.Version, schedule: verdicts.schedule, source: verdicts.source.gatewayMeasurement,
+		streamNumber: stream.Number, schedule: verdicts.schedule, source: verdicts.source.gatewayMeasurement,
 		isSettling: verdicts.isSettling(v.now), isOverRate: verdicts.source.status != nil && verdicts.source.status.ExcessBps > 0,
 	}
 	slot := &v.cache.deliveries[stream.Number%uint32(len(v.cache.deliveries))]
 	cached := slot.Load()
-	if cached != nil && cached.basis == basis && !v.monitor.HaveReceiversChanged(stream.Number, cached.receiverRevision) && cached.hasSameGateways(v.getNetwork()) {
+	switch {
+	case cached == nil || cached.basis != basis || v.monitor.HaveReceiversChanged(stream.Number, cached.receiverRevision):
+		v.judgeSites(verdicts)
+	case cached.version != stream.Version || !cached.hasSameGateways(v.getNetwork()):
+		v.judgeChangedSites(verdicts, cached)
+	default:
 		updated := v.updateFailovers(cached, stream)
 		slot.CompareAndSwap(cached, updated)
 		verdicts.sourceVerdict = cached.sourceVerdict
 		return verdicts, updated
 	}
-	v.judgeSites(verdicts)
 	summary := v.summarizeSites(verdicts)
 	summary.basis, summary.receiverRevision = basis, v.health.GetReceiverRevision()
+	summary.version = stream.Version
 	summary.network = v.getNetwork()
-	for index := range verdicts.sites {
-		summary.gateways = append(summary.gateways, verdicts.sites[index].nodes...)
-	}
 	if !slices.ContainsFunc(verdicts.sites, siteVerdict.dependsOnTime) {
 		slot.Store(summary)
 	}
 	verdicts.sites = nil
+	verdicts.omittedGateways = nil
 	return verdicts, summary
+}
+
+// judgeChangedSites is judgeSites that omits the sites which were steady in cached, if their gateways' conditions are the same.
+// Most streams have a site behind one of many flapping gateways, and a bypass changes the verdict on none (I18).
+func (v View) judgeChangedSites(s *streamVerdict, cached *delivery) {
+	network, spec := v.getNetwork(), &s.stream.Spec
+	if cached.network.graph != network.graph || cached.network.revision > network.revision || !slices.Equal(cached.receiverIDs, spec.Receivers) {
+		v.judgeSites(s)
+		return
+	}
+	s.omittedGateways = slices.Clone(cached.steadyGateways)
+	for index, gateway := range cached.steadyGateways {
+		if gateway == topology.NoNode || network.gatewayRevisions[int(gateway)-network.graph.RelayCount()] > cached.network.revision ||
+			slices.Contains(s.stream.SuspendedReceivers, spec.Receivers[index]) {
+			s.omittedGateways[index] = topology.NoNode
+			s.sites = append(s.sites, v.judgeSite(s, spec.Receivers[index]))
+		}
+	}
+	s.sourceVerdict = s.findSourceVerdict()
 }
 
 // dependsOnTime reports whether the verdict may change without a change of a report.
@@ -176,12 +202,27 @@ func (s siteVerdict) dependsOnTime() bool {
 }
 
 func (v View) summarizeSites(s *streamVerdict) *delivery {
-	summary := &delivery{dueCount: len(s.sites), alarms: s.listReceiverAlarms(), sourceVerdict: s.sourceVerdict}
-	input := s.describeInput()
-	for index := range s.sites {
-		site := &s.sites[index]
+	receiverIDs := s.stream.Spec.Receivers
+	summary := &delivery{dueCount: len(receiverIDs), alarms: s.listReceiverAlarms(), sourceVerdict: s.sourceVerdict, receiverIDs: receiverIDs}
+	summary.steadyGateways = slices.Repeat([]topology.NodeIndex{topology.NoNode}, len(receiverIDs))
+	summary.deliveringIDs = make([]string, 0, len(receiverIDs))
+	summary.gateways = make([]topology.NodeIndex, 0, len(receiverIDs))
+	input, judged := s.describeInput(), s.sites
+	for index := range receiverIDs {
+		if s.omittedGateways != nil && s.omittedGateways[index] != topology.NoNode {
+			summary.addSteadySite(index, s.omittedGateways[index])
+			continue
+		}
+		site := &judged[0]
+		judged = judged[1:]
+		isOnAir := s.buildReceiverStatus(site.selectReportedGateway()).State == api.EndpointOnAir
+		if isOnAir && s.isSteady(site) {
+			summary.addSteadySite(index, site.nodes[0])
+			continue
+		}
+		summary.gateways = append(summary.gateways, site.nodes...)
 		summary.addSiteConditions(s, site, input)
-		if s.buildReceiverStatus(site.selectReportedGateway()).State == api.EndpointOnAir {
+		if isOnAir {
 			summary.onAirCount++
 		}
 		if site.IsErrored() {
@@ -193,6 +234,19 @@ func (v View) summarizeSites(s *streamVerdict) *delivery {
 	}
 	summary.failovers = v.describeFailovers(s.stream, summary.deliveringIDs)
 	return summary
+}
+
+func (s *streamVerdict) isSteady(site *siteVerdict) bool {
+	return len(site.nodes) == 1 && site.Verdict == verdict.Verdict{State: verdict.OnAir} && !site.dependsOnTime() &&
+		s.describeReceiver(&site.receiverVerdict).Badge == badgeOnAir
+}
+
+func (d *delivery) addSteadySite(index int, gateway topology.NodeIndex) {
+	d.steadyGateways[index] = gateway
+	d.gateways = append(d.gateways, gateway)
+	d.deliveringIDs = append(d.deliveringIDs, d.receiverIDs[index])
+	d.row.OnAirCount++
+	d.onAirCount++
 }
 
 func (d *delivery) addSiteConditions(s *streamVerdict, site *siteVerdict, input Condition) {

@@ -37,12 +37,15 @@ func (v View) findFailovers(stream *state.Stream) map[string]string {
 	}) {
 		return nil
 	}
+	primaryArcs := slices.Repeat([]topology.ArcIndex{topology.NoArc}, graph.NodeCount())
+	for _, node := range base.Nodes {
+		primaryArcs[node.Index] = node.PrimaryArc
+	}
 	failovers := map[string]string{}
 	for _, receiver := range base.ListReceivers(graph) {
 		var failure string
-		for node, _ := base.FindNode(receiver); node.PrimaryArc != topology.NoArc && failure == ""; {
-			failure = linkFailures[node.PrimaryArc.Link()]
-			node, _ = base.FindNode(graph.Arc(node.PrimaryArc).From)
+		for arc := primaryArcs[receiver]; arc != topology.NoArc && failure == ""; arc = primaryArcs[graph.Arc(arc).From] {
+			failure = linkFailures[arc.Link()]
 		}
 		if failure != "" {
 			site := graph.Site(graph.NodeSite(receiver)).ID

@@ -100,6 +100,6 @@ func (s *streamVerdict) listReceiverAlarms() (alarms []api.Alarm) {
 	for _, site := range down {
 		shared.Sites = append(shared.Sites, site.id)
 	}
-	shared.Message = fmt.Sprintf("%d of %d receivers do not get it intact: %s; at %s, %s", len(down), len(s.sites), idlist.Format(shared.Sites), worst.measured.id, worst.measured.detail)
+	shared.Message = fmt.Sprintf("%d of %d receivers do not get it intact: %s; at %s, %s", len(down), len(s.stream.Spec.Receivers), idlist.Format(shared.Sites), worst.measured.id, worst.measured.detail)
 	return append(alarms, shared)
 }

@@ -56,6 +56,8 @@ type streamVerdict struct {
 	// input is the verdict on a receiver that has exactly what source has.
 	input verdict.Verdict
 	sites []siteVerdict
+	// omittedGateways, unless nil, is parallel to the receivers. sites lacks those for which it is not topology.NoNode.
+	omittedGateways []topology.NodeIndex
 	// sourceVerdict is the result of findSourceVerdict.
 	sourceVerdict verdict.Verdict
 }
