@@ -97,13 +97,16 @@ func startSmallPeak(t testing.TB) *Network {
 }
 
 // generateTopology returns a ring of relays with random chords, and dual-homed sites.
-func generateTopology(random *rand.Rand) (description api.Topology) {
+func generateTopology(random *rand.Rand) api.Topology {
+	return generateTopologyOfSize(random, 3+random.IntN(6))
+}
+
+func generateTopologyOfSize(random *rand.Rand, relayCount int) (description api.Topology) {
 	addLink := func(a, b string, capacityMbps, maxDelayMs float64) {
 		if a != b && !slices.ContainsFunc(description.Links, func(l api.TopologyLink) bool { return l.A+l.B == a+b || l.A+l.B == b+a }) {
 			description.Links = append(description.Links, api.TopologyLink{A: a, B: b, CapacityMbps: capacityMbps, DelayMs: random.Float64() * maxDelayMs})
 		}
 	}
-	relayCount := 3 + random.IntN(6)
 	getRelayID := func(index int) string { return fmt.Sprintf("r%d", index%relayCount) }
 	for index := range relayCount {
 		description.Relays = append(description.Relays, api.TopologyNode{ID: getRelayID(index)})

@@ -44,6 +44,8 @@ type Network struct {
 	OnEvent func(nodeID string, event forwarding.Event)
 	// OnStreamChange, if set, receives each new value of a stream.
 	OnStreamChange func(*state.Stream)
+	// OnPeriod, if set, runs after each Period.
+	OnPeriod func()
 
 	options Options
 	graph   *topology.Graph
@@ -176,6 +178,9 @@ func (n *Network) RunUntil(timeout time.Duration, condition func() bool) bool {
 		n.runTimers(n.now.Add(Period))
 		n.stepManager()
 		n.stepSenders()
+		if n.OnPeriod != nil {
+			n.OnPeriod()
+		}
 	}
 	return true
 }

@@ -42,6 +42,8 @@ type node struct {
 	// reservations holds, by stream number, what the installed generations reserve. It changes with installCount.
 	reservations map[uint32]plan.Reservations
 	installCount int
+	// installedGenerations holds, by stream number, the generations of the latest entry.
+	installedGenerations map[uint32][]uint32
 	// outgoingArcs maps a forwarding.PeerIndex to the arc to that peer.
 	outgoingArcs []topology.ArcIndex
 	claimedBps   []int64
@@ -107,6 +109,7 @@ func (n *node) start() {
 		n.startGateway()
 	}
 	n.outgoingArcs, n.reservations = nil, map[uint32]plan.Reservations{}
+	n.installedGenerations = map[uint32][]uint32{}
 	if n.startAgent(); n.canReachManager() {
 		n.agent.receiveWatchUpdate(n.readClock())
 	}
@@ -166,6 +169,10 @@ func (n *node) install(now monotime.Time, update *nodeapi.Update) {
 	}
 	for _, entry := range update.Streams {
 		n.reservations[entry.Number] = n.network.streams[entry.Number].getReservations(entry)
+		n.installedGenerations[entry.Number] = nil
+		for _, route := range entry.Routes {
+			n.installedGenerations[entry.Number] = append(n.installedGenerations[entry.Number], route.Generation)
+		}
 	}
 	if n.gateway != nil {
 		n.gateway.Apply(now, update)

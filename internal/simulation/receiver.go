@@ -72,6 +72,8 @@ type receiver struct {
 	deliveredAt     monotime.Time
 	sentAt          monotime.Time
 	minLatency      time.Duration
+	// lostAfter is when the message before the latest loss was sent, or zero.
+	lostAfter monotime.Time
 }
 
 func (r *receiver) isMessageRequired(index uint64) bool {
@@ -117,6 +119,7 @@ func (r *receiver) checkMessage(message []byte) {
 	case index > r.nextIndex && !r.isSkipAnnounced && r.nextIndex > 0:
 		r.recordViolation("silent gap", "got message %d, expected %d", index, r.nextIndex)
 	case index > r.nextIndex && r.isMessageRequired(index-1) && !r.isLossAllowed(sentAt):
+		r.lostAfter = r.sentAt
 		r.recordBrokenPromise("lost", "got message %d, expected %d", index, r.nextIndex)
 	}
 	r.nextIndex, r.isSkipAnnounced, r.sentAt = index+1, false, sentAt
