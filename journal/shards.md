@@ -41,7 +41,7 @@ That needs 16 more sockets on each node, stateful firewalls, and an emulator tha
 | Equal | 46 | 46 |
 | 64 + lane | 406 | 0 |
 
-A datagram that still reaches the wrong shard is copied to the right one. The emulator uses that path for all datagrams, so its queue and policer see one link in order.
+A datagram that still reaches the wrong shard is copied to the right one. The emulator first used that path for all datagrams, which [made shards useless](emulated-shards.md) there.
 The price: a network card hashes a whole link to one receive queue, and a LAG to one member.
 
 I first forgot the sender's side. A gateway's GSO batches spanned its lanes, the copies arrived out of order, and `treecast-bench relay --output-gbps 3 --shards 4` resent 5,468 packets in 3 s. It now resends none.

@@ -106,3 +106,20 @@ func TestTimeInABundleCountsAgainstTheLinksDelayButIsNoLag(t *testing.T) {
 		}
 	}
 }
+
+func TestBundleOfAStalledShardDoesNotQueueBehindNewerOnes(t *testing.T) {
+	link := openLink(t, 1500, 0)
+	sentAt := monotime.Now()
+	datagram := []byte{3}
+	for lane, age := range []time.Duration{0, time.Second} {
+		route := udpbatch.Route{Destination: link.to.LocalAddress(), Flow: uint8(lane)}
+		link.from.(*conn).packer.addRecord(sentAt, route, encodeRecord(sentAt.ConvertToHostClock()-age, datagram), len(datagram))
+	}
+	count := 0
+	testwait.PollUntil(t, 10*time.Second, time.Millisecond, "both datagrams have arrived", func() bool {
+		link.from.Read(monotime.Now())
+		messages, _ := link.to.Read(monotime.Now())
+		count += len(messages)
+		return count == 2
+	})
+}

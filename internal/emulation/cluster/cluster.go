@@ -73,8 +73,6 @@ type Cluster struct {
 	localHost sync.WaitGroup
 	// hostIndices maps each node's id to its element of hosts.
 	hostIndices map[string]int
-	// coreCounts holds host.NodeSpec.CoreCount of each relay that the cluster started with.
-	coreCounts map[string]int
 	// managers holds one client for each replica, which makes one stale read from that replica.
 	managers map[string]*client.Client
 	faults   faultState
@@ -184,7 +182,7 @@ func (c *Cluster) startNodes(ctx context.Context, isNew bool) error {
 }
 
 func (c *Cluster) startNode(ctx context.Context, id string, isNew bool) error {
-	spec, err := host.NodeSpec{ID: id, CoreCount: c.coreCounts[id], NeedsBootstrap: isNew || c.saved.NeedsBootstrap}, ctx.Err()
+	spec, err := host.NodeSpec{ID: id, NeedsBootstrap: isNew || c.saved.NeedsBootstrap}, ctx.Err()
 	if isNew && err == nil {
 		spec.Bundle, err = host.ReadBundle(c.Directory, id)
 	}

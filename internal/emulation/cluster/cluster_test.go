@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 
@@ -29,16 +28,9 @@ func loadAllLinks(network api.Topology) Load {
 	return load
 }
 
-func TestRelaysDivideTheCoresOfTheirHostByLoad(t *testing.T) {
-	network := api.Topology{Relays: []api.TopologyNode{{ID: "a"}, {ID: "b"}, {ID: "c"}}}
-	load := Load{Nodes: map[string]float64{"a": 30, "b": 10, "c": 1, "site": 100}}
-	actual := divideCores(network, load, map[string]int{"a": 0, "b": 0, "site": 0, "c": 1}, []int{8, 4})
-	if expected := map[string]int{"a": 6, "b": 2, "c": 4}; !maps.Equal(actual, expected) {
-		t.Errorf("on two hosts the relays have %v cores, expected %v", actual, expected)
-	}
-	actual = divideCores(network, Load{}, map[string]int{"a": 0, "b": 0, "site": 0, "c": 0}, []int{8})
-	if expected := map[string]int{"a": 2, "b": 2, "c": 2}; !maps.Equal(actual, expected) {
-		t.Errorf("on one host the relays have %v cores, expected %v", actual, expected)
+func TestOnlyTheNodesOfASingleHostDivideItsCores(t *testing.T) {
+	if single, several := countRelayCores([]int{32}, 0, 16), countRelayCores([]int{32, 8}, 1, 16); single != 2 || several != 8 {
+		t.Errorf("a relay has %d cores on a single host and %d on one of several, expected 2 and 8", single, several)
 	}
 }
 

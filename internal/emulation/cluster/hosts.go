@@ -52,7 +52,6 @@ func (c *Cluster) initializeHosts(ctx context.Context, options Options) error {
 		return err
 	}
 	c.hostIndices = assignHosts(c.Topology, options.Load, coreCounts)
-	c.coreCounts = divideCores(c.Topology, options.Load, c.hostIndices, coreCounts)
 	nodeCounts := make([]int, len(c.hosts))
 	for _, index := range c.hostIndices {
 		nodeCounts[index]++
@@ -62,6 +61,7 @@ func (c *Cluster) initializeHosts(ctx context.Context, options Options) error {
 			ClockOrigin:      origin + clockOffsets[index],
 			LoopPeriod:       options.LoopPeriod,
 			ShardCount:       options.ShardCount,
+			CoreCount:        countRelayCores(coreCounts, index, nodeCounts[index]),
 			IsBatchScheduled: isCrowded(nodeCounts[index], coreCounts[index], len(c.hostIndices)),
 			DisablePolicer:   options.DisablePolicer,
 			AllowProbes:      options.AllowProbes,
@@ -72,6 +72,15 @@ func (c *Cluster) initializeHosts(ctx context.Context, options Options) error {
 		}
 	}
 	return nil
+}
+
+// countRelayCores returns the cores from which a relay derives its shard count. On several hosts those are all of its host's,
+// as for any process, because a failover can double its load. A single host has none to spare, so its nodes divide them.
+func countRelayCores(coreCounts []int, hostIndex, nodeCount int) int {
+	if len(coreCounts) > 1 {
+		return coreCounts[hostIndex]
+	}
+	return coreCounts[hostIndex] / max(nodeCount, 1)
 }
 
 // isCrowded reports whether a host is dedicated to the cluster, and has so many nodes that they compete for its cores.

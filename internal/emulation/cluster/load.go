@@ -27,22 +27,3 @@ func NewLoad(network api.Topology) Load {
 	}
 	return load
 }
-
-// divideCores returns the cores of each relay, from which it derives its shard count. The relays of a host divide
-// its cores by their load. A single host has few cores to spare, so there each node has an equal share.
-func divideCores(network api.Topology, load Load, hostIndices map[string]int, coreCounts []int) map[string]int {
-	hostLoads := make([]float64, len(coreCounts))
-	for _, relay := range network.Relays {
-		hostLoads[hostIndices[relay.ID]] += load.Nodes[relay.ID]
-	}
-	relayCoreCounts := map[string]int{}
-	for _, relay := range network.Relays {
-		index := hostIndices[relay.ID]
-		share := load.Nodes[relay.ID] / max(hostLoads[index], 1)
-		if len(coreCounts) == 1 {
-			share = 1 / float64(len(hostIndices))
-		}
-		relayCoreCounts[relay.ID] = int(share * float64(coreCounts[index]))
-	}
-	return relayCoreCounts
-}

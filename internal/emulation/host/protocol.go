@@ -67,8 +67,6 @@ type Description struct {
 // NodeSpec is the request of StartNode.
 type NodeSpec struct {
 	ID string
-	// CoreCount sets that of instrument.Settings.
-	CoreCount int
 	// Bundle holds the files of a node that is new to the host, by name.
 	Bundle map[string][]byte
 	// NeedsBootstrap is set for a node that may never have started. If that is a manager, it is bootstrapped.

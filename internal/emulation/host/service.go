@@ -129,9 +129,7 @@ func (s *service) StartNode(spec NodeSpec, _ *procedure.None) error {
 func (s *service) installNode(spec NodeSpec) (*node, error) {
 	n := &node{
 		id: spec.ID, directory: config.GetBundleDirectory(s.Directory, spec.ID),
-		settings: instrument.Settings{
-			StartOptions: s.startOptions, CoreCount: spec.CoreCount, Conditions: map[string]wan.Conditions{}, Rates: probe.Rates{},
-		},
+		settings: instrument.Settings{StartOptions: s.startOptions, Conditions: map[string]wan.Conditions{}, Rates: probe.Rates{}},
 	}
 	s.mutex.Lock()
 	n.settings.Links = s.links[spec.ID]

@@ -35,10 +35,9 @@ type service struct {
 	version     uint64
 	isBlackhole bool
 
-	// configured is closed when the next six fields are set.
+	// configured is closed when the next five fields are set.
 	configured chan struct{}
 	options    StartOptions
-	coreCount  int
 	clock      probe.Clock
 	startedAt  time.Duration
 	probes     *probe.Set
@@ -76,7 +75,7 @@ func Run(ctx context.Context, options daemon.Options) error {
 func (s *service) extendOptions(options daemon.Options) daemon.Options {
 	options.Period = s.options.LoopPeriod
 	options.ShardCount = s.options.ShardCount
-	options.CoreCount = s.coreCount
+	options.CoreCount = s.options.CoreCount
 	options.Listen = s.network.Listen
 	if mtu := s.options.BundleMTU; mtu > 0 {
 		options.Listen = bundle.Options{Network: s.network, MTU: mtu, OnTransit: s.events.recordTransit}.Listen
@@ -103,7 +102,6 @@ func (s *service) Configure(settings Settings, _ *procedure.None) error {
 	if s.version == 0 {
 		s.options, s.clock = settings.StartOptions, probe.NewClock(settings.ClockOrigin)
 		s.startedAt, s.probes = s.clock.Now(), probe.NewSet(s.clock)
-		s.coreCount = settings.CoreCount
 		s.events = newEventLog(s.id, s.clock)
 	}
 	s.network.SetLinks(settings.Links)

@@ -33,8 +33,8 @@ type StartOptions struct {
 	IsBatchScheduled bool
 	// LoopPeriod sets node.Options.Period.
 	LoopPeriod time.Duration
-	// ShardCount sets node.Options.ShardCount.
-	ShardCount int
+	// ShardCount and CoreCount set those of node.Options.
+	ShardCount, CoreCount int
 	// DisablePolicer sets gateway.Options.DisablePolicer.
 	DisablePolicer bool
 	// AllowProbes makes the launcher start the managers with admission.Options.AllowProbes.
@@ -48,8 +48,6 @@ type Settings struct {
 	// Version orders the calls, which a paused node executes in any order.
 	Version uint64
 	StartOptions
-	// CoreCount is a relay's share of its host, for node.Options. It cannot change either.
-	CoreCount int
 	// Links holds the links that lead to the node.
 	Links []nodeapi.Link
 	// Conditions holds the faults of the link from each peer that has ever had one.

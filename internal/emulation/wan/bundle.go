@@ -10,6 +10,7 @@ import (
 type Unpacker func(message *udpbatch.Message) []udpbatch.Message
 
 // SetUnpacker lets datagrams also arrive in bundles at conn, a result of Network.Listen or a sibling of one.
+// It must precede the first Read.
 func SetUnpacker(conn udpbatch.Conn, unpack Unpacker) { conn.(*socket).unpack = unpack }
 
 // acceptBundle reports whether message is a bundle, and passes its datagrams through their links.

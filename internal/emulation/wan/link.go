@@ -27,8 +27,8 @@ const (
 	// ReorderDelay is the extra delay of a reordered datagram.
 	ReorderDelay     = 5 * time.Millisecond
 	corruptionOffset = 200
-	// maxSiblingLag is how far one sibling may fall behind another without losing datagrams to their queue.
-	maxSiblingLag = 4 * time.Second
+	// maxLaneLag is how far one lane's offers may fall behind another's without losing datagrams to their queue.
+	maxLaneLag = 4 * time.Second
 )
 
 // Conditions are the faults of one direction of a link. The zero value is a healthy link.
@@ -93,13 +93,18 @@ func NewLink(properties nodeapi.Link, seed uint64) *Link {
 	return link
 }
 
+// allowLateOffers lets datagrams be offered up to maxLaneLag after later ones.
+func (l *Link) allowLateOffers() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.queue.historySpan = maxLaneLag
+	l.policer.historySpan = maxLaneLag
+}
+
 // newSibling returns a Link for another goroutine, which must configure it.
 // The two have the same queue, policer, faults and counters.
 func (l *Link) newSibling(seed uint64) *Link {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.queue.historySpan = maxSiblingLag
-	l.policer.historySpan = maxSiblingLag
+	l.allowLateOffers()
 	return &Link{circuit: l.circuit, random: rand.New(rand.NewPCG(seed, 0))}
 }
 

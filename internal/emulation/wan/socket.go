@@ -133,6 +133,9 @@ func (s *socket) updateSources() {
 			s.deadlines = append(s.deadlines, monotime.Never)
 		}
 		s.sources[index].link.Configure(properties)
+		if s.unpack != nil { // A sender's shard holds back its bundles while it stalls.
+			s.sources[index].link.allowLateOffers()
+		}
 		if address, err := netip.ParseAddrPort(properties.Address); err == nil {
 			s.sources[index].address, s.sourcesByAddress[address] = address, append(s.sourcesByAddress[address], s.sources[index])
 		}
