@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// slabSize is one huge page.
-	slabSize = 2 << 20
+	hugePageSize = 2 << 20
+	slabSize     = hugePageSize
 	// Address space is mapped in regions, because a mapping waits for any slab that
 	// is being populated. The first region has small pages: on a virtual machine a huge
 	// page is usually cold, and a slow fault stalls the whole process (journal/startup-stalls.md).
