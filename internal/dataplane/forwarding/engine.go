@@ -39,7 +39,7 @@ type Config struct {
 	Allocator streamlog.Allocator
 	// PayloadMode is streamkey.Workspace.Mode.
 	PayloadMode streamkey.Mode
-	// ForEachPeer, if set, replaces the loop over peers in which Step sends. It calls
+	// ForEachPeer, if set, replaces the loops over peers in which Step sends. It calls
 	// transmit once for each index below peerCount, and may do so concurrently. The
 	// Transmitter, Identity and Random must then be safe for that.
 	ForEachPeer func(peerCount int, transmit func(PeerIndex))
@@ -83,6 +83,7 @@ type Engine struct {
 	handleRouted func(now monotime.Time, path, body []byte)
 
 	transmitter Transmitter     // set during Step
+	schedule    func(PeerIndex) // allocated once
 	transmit    func(PeerIndex) // allocated once
 	steppedAt   monotime.Time
 	// dueAt is the deadline of the next Step, or the end of the longest batch if that is later.
@@ -115,6 +116,7 @@ func New(config Config) *Engine {
 	engine.maxLatencyStreamCount = &atomic.Int64{}
 	engine.sessions = newSessionTable(engine)
 	engine.keyWorkspace.Mode = config.PayloadMode
+	engine.schedule = func(index PeerIndex) { engine.peers[index].schedule(engine.steppedAt) }
 	engine.transmit = func(index PeerIndex) { engine.peers[index].transmit(engine.steppedAt) }
 	return engine
 }
@@ -217,6 +219,7 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 	}
 	e.steppedAt, e.node.isDegraded = now, e.isNodeDegraded() && (e.shard.count > 1 || slices.ContainsFunc(e.timers, (*Stream).isRelayed))
 	e.stepSessions(now)
+	e.config.ForEachPeer(len(e.peers), e.schedule)
 	e.config.ForEachPeer(len(e.peers), e.transmit)
 	e.pacingDeadline = monotime.Never
 	for _, peer := range e.peers {

@@ -116,21 +116,18 @@ func (p *peer) configureLane() {
 	controlBps := plan.ComputeControlBps(plan.GetPacingBudget().ComputeUsableBps(p.entry))
 	p.scheduler.Configure(&p.control.flow, scheduler.Control, controlBps/int64(max(layout.activeCount, e.shard.count)))
 	e.shard.sharedPeers = append(e.shard.sharedPeers, p)
-	e.transmit = e.transmitOnSharedLink
 }
 
-// transmitOnSharedLink replaces Engine.transmit once a link is shared, so that other nodes do not pay for it.
-func (e *Engine) transmitOnSharedLink(index PeerIndex) {
-	p, now := e.peers[index], e.steppedAt
-	if !p.isShared {
-		p.transmit(now)
-		return
-	}
+// prepareSharedLink precedes the scheduler of a peer whose link is shared.
+func (p *peer) prepareSharedLink(now monotime.Time) {
 	p.exchangeTestState(&p.lanes.layout.shared.test)
 	if p.ownsHub {
 		p.session.ServeProxies(now, p.counters.DownCount)
 	}
-	p.transmit(now)
+}
+
+// takeClaim follows the last datagram of such a peer.
+func (p *peer) takeClaim() {
 	if p.isProxy() {
 		p.session.PassToOwner(p.scheduler.TakeClaim())
 	} else {

@@ -115,23 +115,37 @@ func (p *peer) allocate(path link.Path, size int) []byte {
 	return p.engine.transmitter.Allocate(p.index, path, size)
 }
 
-// transmit serves the flows and then sends hellos, which never wait for the pacer. In
-// that order a hello ends a batch of the kernel instead of starting another. It
-// modifies only the peer and its branches, so peers can transmit concurrently.
-func (p *peer) transmit(now monotime.Time) {
+// schedule queues the packets that the link can take. A Step schedules all peers before any transmits, because the kernel's
+// copies evict the branches from the cache. Both methods modify only the peer and its branches, so peers can run them concurrently.
+func (p *peer) schedule(now monotime.Time) {
 	if p.session == nil {
 		p.transmitAt = monotime.Never
 		return
+	}
+	if p.isShared {
+		p.prepareSharedLink(now)
 	}
 	p.exchangeLoad()
 	p.session.SetBufferTime(p.engine.getBufferTime())
 	p.sessionFlow.activateIfDue(now)
 	p.tables.activateGuarantee(now)
 	p.test.activateFlows(now)
-	deadline := p.runScheduler(now)
+	p.transmitAt = p.runScheduler(now)
+}
+
+// transmit follows schedule. It sends the queued packets and then hellos, which never wait for the
+// pacer. In that order a hello ends a batch of the kernel instead of starting another.
+func (p *peer) transmit(now monotime.Time) {
+	if p.session == nil {
+		return
+	}
+	p.flushPackets()
 	p.markPositions(now)
-	p.transmitAt = min(deadline, p.sendDueMarkers(now), p.tables.getDeadline(), p.test.getDeadline(now), p.session.Poll(now))
+	p.transmitAt = min(p.transmitAt, p.sendDueMarkers(now), p.tables.getDeadline(), p.test.getDeadline(now), p.session.Poll(now))
 	p.scheduler.Charge(p.session.Flush(0))
+	if p.isShared {
+		p.takeClaim()
+	}
 }
 
 func (p *peer) handleHealthChange(now monotime.Time, _ link.Health) {

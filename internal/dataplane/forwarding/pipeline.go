@@ -119,6 +119,6 @@ func (b *branch) Prefetch(level int) {
 	case 1:
 		b.stream.log.Prefetch(b.cursor.Next())
 	default:
-		prefetch.Slice(b.stream.log.Get(b.cursor.Next()))
+		prefetch.Value(unsafe.SliceData(b.stream.log.Get(b.cursor.Next()))) // The session prefetches the rest.
 	}
 }

@@ -69,6 +69,7 @@ func (e *Engine) stepUnlisted(now monotime.Time) {
 			continue
 		}
 		peer.session.UpdateHealth(now)
+		peer.schedule(now)
 		peer.transmit(now)
 	}
 }

@@ -106,22 +106,26 @@ func (p *peer) computeWindow() scheduler.Window {
 	return window
 }
 
-// runScheduler sends what the link's capacity and window allow, and returns when it can send more.
+// runScheduler queues what the link's capacity and window allow, and returns when it can send more.
 func (p *peer) runScheduler(now monotime.Time) monotime.Time {
 	p.scheduler.SetCapacity(p.entry.CapacityBps, p.computePacerDepth(now))
 	p.scheduler.RecordSendTime(p.engine.sentAt)
 	p.window.hasSentPackets = false
 	window := p.computeWindow()
 	deadline := p.scheduler.Run(now, window)
-	p.scheduler.Charge(p.session.Flush(p.computeIdleDatagramBytes()))
 	if p.scheduler.IsBlocked() || (window.IdleBytes > 0 && p.scheduler.GetWindow().IdleBytes <= 0) {
 		p.session.MarkBlocked(now)
 	}
+	p.window.wasBlocked = p.scheduler.IsBlocked() || (p.window.wasBlocked && p.scheduler.GetLateness() > 0)
+	return deadline
+}
+
+// flushPackets sends what runScheduler has queued.
+func (p *peer) flushPackets() {
+	p.scheduler.Charge(p.session.Flush(p.computeIdleDatagramBytes()))
 	if burstBytes := p.scheduler.GetBurstBytes(); p.window.hasSentPackets && burstBytes > p.pacerDepth+p.entry.MTU {
 		p.session.MarkDeepBurst(burstBytes)
 	}
-	p.window.wasBlocked = p.scheduler.IsBlocked() || (p.window.wasBlocked && p.scheduler.GetLateness() > 0)
-	return deadline
 }
 
 // computeIdleDatagramBytes returns the size of the datagrams that fit the idle capacity with their headers and framing.

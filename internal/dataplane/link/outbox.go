@@ -6,6 +6,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/prefetch"
 )
 
 const (
@@ -115,6 +116,7 @@ func (s *Session) sealQueuedPackets(idleBytes int) {
 	if len(queue.packets) == 0 {
 		return
 	}
+	prefetch.Slice(queue.packets[0].payload)
 	if len(queue.packets) > 1 {
 		s.segmentation.largestBatchBytes = max(s.segmentation.largestBatchBytes, queue.packetBytes)
 	}
@@ -122,6 +124,7 @@ func (s *Session) sealQueuedPackets(idleBytes int) {
 		s.sealPacketsInBatches(idleBytes)
 	} else {
 		for index := range queue.packets {
+			prefetch.Slice(queue.packets[min(index+1, len(queue.packets)-1)].payload)
 			s.sealPacket(&queue.packets[index], 0)
 		}
 	}
@@ -143,7 +146,9 @@ func (s *Session) sealPacketsInBatches(idleBytes int) {
 		for index := range packets {
 			plan.addPacket(packets[index].header.Stream, int(packets[index].size))
 		}
-		for _, planned := range plan.orderPackets() {
+		order := plan.orderPackets()
+		for index, planned := range order {
+			prefetch.Slice(packets[order[min(index+1, len(order)-1)].number-1].payload)
 			s.sealPacket(&packets[planned.number-1], int(planned.paddingSize))
 		}
 	}
