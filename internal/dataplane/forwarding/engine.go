@@ -221,7 +221,7 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 	e.stepSessions(now)
 	e.config.ForEachPeer(len(e.peers), e.schedule)
 	e.config.ForEachPeer(len(e.peers), e.transmit)
-	e.pacingDeadline = monotime.Never
+	e.pacingDeadline = e.getHandoverDeadline(now)
 	for _, peer := range e.peers {
 		if deadline = min(deadline, peer.transmitAt); peer.session != nil {
 			e.pacingDeadline = min(e.pacingDeadline, peer.scheduler.GetPacingDeadline())
@@ -246,7 +246,7 @@ func (e *Engine) RecordSendTime(sentAt monotime.Time) {
 	e.confirmSends(sentAt)
 }
 
-// GetPacingDeadline returns the time until which a caller may put off the next Step, for a larger batch, without costing a link capacity.
+// GetPacingDeadline returns the time until which a caller may put off the next Step, for a larger batch, without costing a link capacity or a packet a further batch interval.
 func (e *Engine) GetPacingDeadline() monotime.Time { return e.pacingDeadline }
 
 func (e *Engine) emitEvent(event Event) {

@@ -6,6 +6,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // maxHandoverBytes bounds the datagrams that wait for a stalled shard, like a socket's buffer.
@@ -17,6 +18,16 @@ type handover struct {
 	paths     []link.Path
 	datagrams [][]byte
 	data      []byte
+}
+
+// getHandoverDeadline shortens the batches of a sharded relay that has a link with one lane. A packet then waits for up to three
+// loops, which together may take one batch interval, or the two hop times that a table allows for a busy relay.
+func (e *Engine) getHandoverDeadline(now monotime.Time) monotime.Time {
+	const loopCount = 3
+	if !slices.ContainsFunc(e.shard.sharedPeers, func(p *peer) bool { return p.lanes.layout.hub != nil }) {
+		return monotime.Never
+	}
+	return now.Add(max(e.load.batchInterval, 2*plan.HopTime) / loopCount)
 }
 
 // handOverDatagram reports whether datagram belongs to another shard.
