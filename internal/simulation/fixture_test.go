@@ -27,7 +27,7 @@ func startNetwork(t testing.TB, description api.Topology, seed uint64) *Network 
 
 func startNetworkWithOptions(t testing.TB, description api.Topology, options Options) *Network {
 	t.Helper()
-	if *hasShards && options.SelectShardCount == nil {
+	if (*hasShards || options.Seed >= firstShardedSeed) && options.SelectShardCount == nil {
 		options.SelectShardCount = drawShardCount
 	}
 	network, err := New(description, options)

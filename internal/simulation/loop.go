@@ -96,7 +96,7 @@ func (n *node) runStep() {
 	if !loop.isDrained || loop.isWoken {
 		loop.deadline = n.network.now
 	}
-	if gatewayDeadline <= now || (!loop.isDrained && n.slowdown.ReadRate == 0) {
+	if gatewayDeadline <= now || (!loop.isDrained && n.shards.all[0].slowdown.ReadRate == 0) {
 		loop.nextAt = n.network.now
 	}
 	loop.nextAt = max(loop.nextAt, loop.readAt.Add(minIterationTime))

@@ -147,6 +147,16 @@ func (n *node) visitBranches(visit func(forwarding.BranchStatus)) {
 	}
 }
 
+// countFeeds is Engine.CountFeeds for the whole node.
+func (n *node) countFeeds() (plannedCount, flowingCount int) {
+	for _, shard := range n.shards.all {
+		planned, flowing := shard.engine.CountFeeds(n.readClock())
+		plannedCount += planned
+		flowingCount += flowing
+	}
+	return plannedCount, flowingCount
+}
+
 // findStream is Engine.FindStream for the whole node.
 func (n *node) findStream(number uint32) *forwarding.Stream {
 	return n.shards.all[wire.SelectLane(number, len(n.shards.all))].engine.FindStream(number)

@@ -12,6 +12,9 @@ var (
 	hasShards            = flag.Bool("shards", false, "let the relays of every test draw shard counts")
 )
 
+// From firstShardedSeed, the relays of any schedule draw shard counts.
+const firstShardedSeed = 1_000_000_000
+
 // drawShardCount gives a relay another count at each start.
 func drawShardCount(_ string, random *rand.Rand) int { return drawElement(random, 1, 2, 2, 4, 4, 8) }
 

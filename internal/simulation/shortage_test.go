@@ -41,8 +41,14 @@ type overloadSchedule struct {
 }
 
 // runSeeds runs count schedules in parallel, from -first-seed on.
+// runSeeds runs count schedules, and a quarter as many whose relays draw shard counts.
 func runSeeds(t *testing.T, count uint64, run func(t *testing.T, seed uint64)) {
-	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
+	runSeedRange(t, *firstSeed, count, run)
+	runSeedRange(t, *firstSeed+firstShardedSeed, count/4, run)
+}
+
+func runSeedRange(t *testing.T, first, count uint64, run func(t *testing.T, seed uint64)) {
+	for seed := first; seed < first+count; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			run(t, seed)
@@ -179,7 +185,7 @@ func (s *overloadSchedule) checkRecovery() (longestGap time.Duration) {
 }
 
 func TestPrioritiesUnderLastingOverload(t *testing.T) {
-	runSeeds(t, *priorityScheduleCount, checkPrioritySchedule)
+	runSeedRange(t, *firstSeed, *priorityScheduleCount, checkPrioritySchedule)
 }
 
 func TestPrioritySeedsThatFoundDefects(t *testing.T) {
@@ -225,6 +231,9 @@ func checkPrioritySchedule(t *testing.T, seed uint64) {
 // keptCounts counts the streams that kept every promise, by priority. err describes those that broke one although they fit.
 func runPrioritySchedule(t *testing.T, seed uint64, lacksPrivileges bool) (keptCounts [priorityCount]int, err error) {
 	const overloadFactor = 1.25
+	if *hasShards {
+		t.Skip("the budget is less than one core for all nodes, on which a relay has one shard")
+	}
 	s := startOverloadSchedule(t, seed, func(index int, spec *api.StreamSpec) { spec.Priority = index % priorityCount })
 	s.network.lacksPrivileges = lacksPrivileges
 	s.addHosts(1, 0.5)

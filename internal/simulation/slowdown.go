@@ -31,12 +31,16 @@ func (n *node) isStopped() bool {
 	return n.isPaused || (stopTime > 0 && elapsed%(stopTime+n.slowdown.RunTime) < stopTime)
 }
 
-// takeReadBudget returns how many of waitingCount datagrams ReadRate lets the node read now.
+// takeReadBudget returns how many of waitingCount datagrams ReadRate lets the node read now. Its shards share that budget.
 func (n *node) takeReadBudget(waitingCount int) int {
 	if n.slowdown.ReadRate == 0 {
 		return waitingCount
 	}
-	n.readBudget += n.slowdown.ReadRate * n.network.now.Sub(n.loop.readAt).Seconds()
+	readAt := n.loop.readAt
+	for _, shard := range n.shards.all {
+		readAt = max(readAt, shard.loop.readAt)
+	}
+	n.readBudget += n.slowdown.ReadRate * n.network.now.Sub(readAt).Seconds()
 	readCount := min(waitingCount, int(n.readBudget))
 	n.readBudget = min(n.readBudget-float64(readCount), 1)
 	return readCount

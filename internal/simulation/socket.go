@@ -60,7 +60,7 @@ func (n *node) fillSocket() {
 	}
 	arrivals := s.queue[oldCount:]
 	// The order between links matters only after a delay, and sorting is a tenth of a run's time.
-	if n.slowdown.ReadRate > 0 || n.network.now.Sub(n.loop.readAt) > link.HelloInterval {
+	if n.shards.all[0].slowdown.ReadRate > 0 || n.network.now.Sub(n.loop.readAt) > link.HelloInterval {
 		slices.SortStableFunc(arrivals, func(a, b datagram) int { return cmp.Compare(a.arrivedAt, b.arrivedAt) })
 	}
 	s.queue = s.queue[:oldCount]
@@ -89,25 +89,28 @@ func (n *node) appendArrivals(arrivals []datagram) []datagram {
 // readSocket passes datagrams to the engine, up to maxReadBytes and as far as Slowdown.ReadRate allows.
 func (n *node) readSocket() (isDrained bool) {
 	s, oldCount, now := &n.socket, len(n.socket.queue), n.readClock()
+	first := n.shards.all[0]
 	n.fillSocket()
-	readCount, maxCount := 0, n.takeReadBudget(len(s.queue))
+	readCount, maxCount := 0, first.takeReadBudget(len(s.queue))
 	for readBytes := 0; readCount < maxCount && readBytes < maxReadBytes; readCount++ {
 		received := s.queue[readCount]
 		size, cost := n.network.measureDatagram(received.data)
 		readBytes, s.queuedBytes, n.loop.cost = readBytes+size, s.queuedBytes-size, n.loop.cost+cost
 		n.engine.Receive(now, link.Path{Remote: getAddress(received.arc)}, received.data)
 	}
-	n.engine.RecordRead(n.findOldestArrival(), readCount == len(s.queue) && n.minLag == 0)
+	n.engine.RecordRead(n.findOldestArrival(), readCount == len(s.queue) && first.minLag == 0)
 	for index := max(readCount, oldCount); index < len(s.queue); index++ {
 		s.queue[index].data = bytes.Clone(s.queue[index].data)
 	}
-	s.queue, n.readCount, n.loop.readAt = slices.Delete(s.queue, 0, readCount), n.readCount+readCount, n.network.now
+	s.queue = slices.Delete(s.queue, 0, readCount)
+	first.readCount += readCount
+	n.loop.readAt = n.network.now
 	return len(s.queue) == 0
 }
 
 // findOldestArrival returns, on the node's clock, when the oldest datagram in its socket arrived.
 func (n *node) findOldestArrival() monotime.Time {
-	oldest := n.network.now.Add(-n.minLag - n.getBatchInterval())
+	oldest := n.network.now.Add(-n.shards.all[0].minLag - n.getBatchInterval())
 	for index := range n.socket.queue {
 		oldest = min(oldest, n.socket.queue[index].arrivedAt)
 	}

@@ -128,7 +128,7 @@ func TestAFeedThatIsNotSentCountsAsPlanned(t *testing.T) {
 		network.getNode("b1").minLag = lag
 		network.Run(feedYieldTime)
 		relay := network.getNode("b2")
-		if plannedCount, flowingCount := relay.engine.CountFeeds(relay.readClock()); plannedCount != 1 || flowingCount != expectedCount {
+		if plannedCount, flowingCount := relay.countFeeds(); plannedCount != 1 || flowingCount != expectedCount {
 			t.Errorf("with a lag of %v, %d of %d feeds flow, expected %d of 1", lag, flowingCount, plannedCount, expectedCount)
 		}
 	}
@@ -140,13 +140,15 @@ func TestFeedsYieldOnAContendedHostAndReturn(t *testing.T) {
 	relay := network.getNode("b2")
 	checkFeeds := func(phase string, expectedCount int) {
 		t.Helper()
-		if _, flowingCount := relay.engine.CountFeeds(relay.readClock()); flowingCount != expectedCount {
+		if _, flowingCount := relay.countFeeds(); flowingCount != expectedCount {
 			t.Errorf("%s, %d feeds flow, expected %d", phase, flowingCount, expectedCount)
 		}
 	}
 	network.Run(feedYieldTime)
 	checkFeeds("before the contention", 1)
-	network.getNode("b1").engine.YieldFeeds()
+	for _, shard := range network.getNode("b1").shards.all {
+		shard.engine.YieldFeeds()
+	}
 	network.Run(2 * time.Second)
 	checkFeeds("2 s after the contention", 0)
 	network.Run(10 * time.Second)
