@@ -13,6 +13,8 @@ const (
 	EventInputOverRateEnded EventKind = "input-over-rate-ended"
 	EventInputErrors        EventKind = "input-errors"
 	EventInputErrorsEnded   EventKind = "input-errors-ended"
+	EventInputDefect        EventKind = "input-defect"
+	EventInputDefectEnded   EventKind = "input-defect-ended"
 	EventInputReplaced      EventKind = "input-replaced"
 	EventInputReplacedEnded EventKind = "input-replaced-ended"
 	// EventInputSwitched means that a stream has changed to its other input. It belongs to no alarm.

@@ -50,9 +50,9 @@ func (r recordOutage) listUncoveredArcs(in Input) map[uint32][]topology.ArcIndex
 // node at its end is in it, so the event log tells which links still need the end of their pair of events.
 func (r recordOutage) describeChanges(in Input, outage *coverage.Outage) (events []api.Event) {
 	graph, announced := in.State.Graph(), slices.Clone(in.State.Outage().IDs())
-	for key := range alarm.ListOpenEvents(in.State) {
-		if _, isLink := graph.FindLink(key.Subject); isLink && key.Kind == api.AlarmLinkDown && !slices.Contains(announced, key.Subject) {
-			announced = append(announced, key.Subject)
+	for _, start := range alarm.ListOpenEvents(in.State) {
+		if _, isLink := graph.FindLink(start.Subject); isLink && start.Kind == api.EventLinkDown && !slices.Contains(announced, start.Subject) {
+			announced = append(announced, start.Subject)
 		}
 	}
 	slices.Sort(announced[len(in.State.Outage().IDs()):])

@@ -2,18 +2,16 @@ package alarm
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/internal/control/state"
 )
 
 // eventPair holds the kinds of the events that start and end an alarm.
 type eventPair struct {
 	start, end api.EventKind
-	// endMessage is empty if the events are part of the command that changes the state, and not results of DiffEvents.
+	// endMessage is empty if the events are part of the command that changes the state, and not results of Log.DiffEvents.
 	endMessage string
 }
 
@@ -22,9 +20,9 @@ var eventPairs = map[api.AlarmKind]eventPair{
 	api.AlarmInputLost:     {api.EventInputLost, api.EventInputRestored, "the gateway no longer reports a silence"},
 	api.AlarmOverRate:      {api.EventInputOverRate, api.EventInputOverRateEnded, "the policer no longer drops messages"},
 	api.AlarmInputErrors:   {api.EventInputErrors, api.EventInputErrorsEnded, "the input no longer has errors"},
+	api.AlarmInputDefect:   {api.EventInputDefect, api.EventInputDefectEnded, "the transport stream no longer has a defect"},
 	api.AlarmInputReplaced: {api.EventInputReplaced, api.EventInputReplacedEnded, "the sender has not changed again"},
 	api.AlarmManagerDown:   {api.EventManagerDown, api.EventManagerUp, "it is up again, or is no longer a member"},
-	api.AlarmPreempted:     {start: api.EventStreamPreempted, end: api.EventStreamRestored},
 	api.AlarmNodeDown:      {start: api.EventNodeDown, end: api.EventNodeUp},
 	api.AlarmShedding:      {start: api.EventSheddingStarted, end: api.EventSheddingEnded},
 	api.AlarmLinkDown:      {start: api.EventLinkDown, end: api.EventLinkUp},
@@ -37,93 +35,95 @@ var (
 	sharedTargetPair = eventPair{start: api.EventAlarmRaised, end: api.EventAlarmCleared}
 )
 
-// kindSeparator follows the kind in the message of a shared pair's event.
-const kindSeparator = ": "
+// The message of an event starts with the kind if it has a shared pair, and then with the target if that is not the subject.
+const (
+	kindSeparator   = ": "
+	targetSeparator = ", "
+)
 
-// EventKey identifies an alarm in the event log. Subject is its stream, or else its target.
-type EventKey struct {
-	Kind    api.AlarmKind
-	Subject string
+// eventMeaning has no kind for a shared pair.
+type eventMeaning struct {
+	kind    api.AlarmKind
+	isStart bool
 }
 
-// GetEventKey returns the key of alarm.
-func GetEventKey(alarm api.Alarm) EventKey {
-	return EventKey{alarm.Kind, cmp.Or(alarm.Stream, alarm.Target)}
-}
-
-// ListOpenEvents returns each event that starts an alarm and has no ending event yet.
-// The log is replicated, so a new leader continues the pairs that its predecessor began.
-func ListOpenEvents(current *state.State) map[EventKey]*api.Event {
-	type meaning struct {
-		kind    api.AlarmKind
-		isStart bool
-	}
-	meanings := map[api.EventKind]meaning{
+var eventMeanings = func() map[api.EventKind]eventMeaning {
+	meanings := map[api.EventKind]eventMeaning{
 		sharedStreamPair.start: {isStart: true}, sharedStreamPair.end: {}, sharedTargetPair.start: {isStart: true}, sharedTargetPair.end: {},
 	}
 	for kind, pair := range eventPairs {
-		meanings[pair.start], meanings[pair.end] = meaning{kind, true}, meaning{kind, false}
+		meanings[pair.start] = eventMeaning{kind, true}
+		meanings[pair.end] = eventMeaning{kind, false}
 	}
-	open := map[EventKey]*api.Event{}
-	for event := range current.IterateEvents() {
-		decoded, isAlarmEvent := meanings[event.Kind]
-		if !isAlarmEvent {
-			continue
-		}
-		prefix, _, _ := strings.Cut(event.Message, kindSeparator)
-		if key := (EventKey{cmp.Or(decoded.kind, api.AlarmKind(prefix)), event.Subject}); decoded.isStart {
-			open[key] = event
-		} else {
-			delete(open, key)
-		}
+	return meanings
+}()
+
+// ParseEvent returns the alarm that event starts or ends, and the rest of its message. The Kind is empty for any other event.
+func ParseEvent(event *api.Event) (id ID, text string) {
+	meaning, isAlarmEvent := eventMeanings[event.Kind]
+	if !isAlarmEvent {
+		return ID{}, ""
 	}
-	return open
+	id.Kind = meaning.kind
+	text = event.Message
+	if id.Kind == "" {
+		var prefix string
+		prefix, text, _ = strings.Cut(text, kindSeparator)
+		id.Kind = api.AlarmKind(prefix)
+	}
+	if !event.IsAboutStream() {
+		id.Target = event.Subject
+		return id, text
+	}
+	id.Stream = event.Subject
+	if target, rest, found := strings.Cut(text, targetSeparator); found && !strings.Contains(target, " ") {
+		id.Target = target
+		text = rest
+	}
+	return id, text
 }
 
-// DiffEvents returns a starting event for each alarm in active that lacks one, and an ending event for each open alarm that is not in active.
-func DiffEvents(now time.Time, current *state.State, active []api.Alarm) (events []api.Event) {
-	open, isActive := ListOpenEvents(current), map[EventKey]bool{}
-	for _, alarm := range active {
-		if key := GetEventKey(alarm); !isActive[key] {
-			if isActive[key] = true; open[key] == nil {
-				events = append(events, newStartEvent(now, alarm))
-			}
-		}
-	}
-	for key, start := range open {
-		pair, hasOwnPair := eventPairs[key.Kind]
-		if isActive[key] || (hasOwnPair && pair.endMessage == "") {
-			continue
-		}
-		if !hasOwnPair {
-			pair = selectSharedPair(start.IsAboutStream())
-			pair.endMessage = string(key.Kind) + kindSeparator + "it has ended"
-		} else if start.IsAboutStream() && current.FindStream(key.Subject) == nil {
-			pair.endMessage = "it has been removed"
-		}
-		events = append(events, api.Event{Time: now.UTC(), Kind: pair.end, Subject: key.Subject, Message: pair.endMessage})
-	}
-	slices.SortFunc(events, func(a, b api.Event) int {
-		return cmp.Or(cmp.Compare(a.Subject, b.Subject), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Message, b.Message))
-	})
-	return events
+// hasCommandEvents reports whether a command normally writes the events of kind.
+func hasCommandEvents(kind api.AlarmKind) bool {
+	pair, hasOwnPair := eventPairs[kind]
+	return hasOwnPair && pair.endMessage == ""
 }
 
-func selectSharedPair(isAboutStream bool) eventPair {
-	if isAboutStream {
+func selectSharedPair(id ID) eventPair {
+	if id.Stream != "" {
 		return sharedStreamPair
 	}
 	return sharedTargetPair
 }
 
+func newEvent(now time.Time, kind api.EventKind, id ID, text string) api.Event {
+	if id.Stream != "" && id.Target != "" {
+		text = id.Target + targetSeparator + text
+	}
+	if eventMeanings[kind].kind == "" {
+		text = string(id.Kind) + kindSeparator + text
+	}
+	return api.Event{Time: now.UTC(), Kind: kind, Subject: cmp.Or(id.Stream, id.Target), Message: text}
+}
+
 func newStartEvent(now time.Time, alarm api.Alarm) api.Event {
-	message := alarm.Message
-	if alarm.Stream != "" && alarm.Target != "" {
-		message = alarm.Target + ", " + message
+	pair := eventPairs[alarm.Kind]
+	if pair.endMessage == "" {
+		pair = selectSharedPair(GetID(alarm))
 	}
-	pair, hasOwnPair := eventPairs[alarm.Kind]
-	if !hasOwnPair {
-		pair, message = selectSharedPair(alarm.Stream != ""), string(alarm.Kind)+kindSeparator+message
+	return newEvent(now, pair.start, GetID(alarm), alarm.Message)
+}
+
+// newEndEvent returns false if a command writes the event that follows start.
+func newEndEvent(now time.Time, start *api.Event, isRemoved bool) (api.Event, bool) {
+	id, text := ParseEvent(start)
+	pair := eventPairs[id.Kind]
+	if start.Kind != pair.start {
+		// The text names the same sites as that of start, so a token with a scope sees both events or neither.
+		return newEvent(now, selectSharedPair(id).end, id, "it has ended ("+text+")"), true
 	}
-	return api.Event{Time: now.UTC(), Kind: pair.start, Subject: GetEventKey(alarm).Subject, Message: message}
+	if isRemoved {
+		return newEvent(now, pair.end, id, "it has been removed"), true
+	}
+	return newEvent(now, pair.end, id, pair.endMessage), pair.endMessage != ""
 }

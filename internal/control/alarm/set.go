@@ -16,13 +16,16 @@ type ID struct {
 	Stream, Target string
 }
 
+// GetID returns the ID of alarm.
+func GetID(alarm api.Alarm) ID { return ID{alarm.Kind, alarm.Stream, alarm.Target} }
+
 // Set holds at most one alarm for each ID.
 type Set map[ID]api.Alarm
 
 // Add stores each alarm, unless the set has one with its ID that is at least as severe. The default severity is a warning.
 func (s Set) Add(alarms ...api.Alarm) {
 	for _, alarm := range alarms {
-		id := ID{alarm.Kind, alarm.Stream, alarm.Target}
+		id := GetID(alarm)
 		if listed, isListed := s[id]; !isListed || (alarm.Severity == api.SeverityCritical && listed.Severity != api.SeverityCritical) {
 			alarm.Severity, alarm.Message = cmp.Or(alarm.Severity, api.SeverityWarning), endpoint.RedactStreamIDs(alarm.Message)
 			s[id] = alarm

@@ -8,7 +8,6 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/clocksync"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
-	"github.com/palomar-broadcast/treecast/internal/control/alarm"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
@@ -42,14 +41,16 @@ func (m *manager) describeManagers() view.Managers {
 
 // reviewAlarms commits the events that start and end alarms, from when a new leader has every report until ctx ends.
 func (m *manager) reviewAlarms(ctx context.Context, session *leader.Session) {
-	review := admission.CommandFunc(func(in admission.Input) *state.Command {
-		cluster := session.BuildView(in.State)
-		if events := append(alarm.DiffEvents(in.Now, in.State, cluster.ListLoggedAlarms(m.describeManagers())), cluster.ListSwitchEvents()...); len(events) > 0 {
-			return &state.Command{Events: events}
-		}
-		return nil
-	})
 	for delay := admission.InstallationTimeout; ctxtime.Sleep(ctx, delay) == nil; delay = alarmReviewInterval {
-		session.SubmitPeriodicRequest(ctx, review)
+		// The verdicts precede the request, so that they delay no admission.
+		cluster := session.BuildView(m.store.Load())
+		active := cluster.ListLoggedAlarms(m.describeManagers())
+		session.SubmitPeriodicRequest(ctx, admission.CommandFunc(func(in admission.Input) *state.Command {
+			events := append(cluster.DiffAlarmEvents(in.State, active), session.BuildView(in.State).ListSwitchEvents()...)
+			if len(events) == 0 {
+				return nil
+			}
+			return &state.Command{Events: events}
+		}))
 	}
 }

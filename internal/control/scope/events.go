@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/alarm"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/label"
 )
@@ -171,11 +172,12 @@ func (f *EventFilter) isOwnEvent(event api.Event) bool {
 
 // concernsOtherSites reports whether event is an alarm that names none of the scope's sites, or an update that names only others.
 func (f *EventFilter) concernsOtherSites(event api.Event) bool {
-	if f.scope.HasAllSites() || (event.Kind != api.EventStreamUpdated && event.Kind != api.EventStreamAlarmRaised) {
+	isAlarm := event.Kind == api.EventStreamAlarmRaised || event.Kind == api.EventStreamAlarmCleared
+	if f.scope.HasAllSites() || (event.Kind != api.EventStreamUpdated && !isAlarm) {
 		return false
 	}
 	words := wordPattern.FindAllString(event.Message, -1)
-	namesOthers := event.Kind == api.EventStreamAlarmRaised || slices.ContainsFunc(words, f.scope.isHiddenSite)
+	namesOthers := isAlarm || slices.ContainsFunc(words, f.scope.isHiddenSite)
 	return namesOthers && !slices.ContainsFunc(words, f.scope.HasSite)
 }
 
@@ -205,8 +207,11 @@ func (f *EventFilter) RedactEvent(event api.Event) api.Event {
 	hasSources := s.HasAllSites() || (stream != nil && s.HasSources(&stream.Spec) && event.Sequence >= f.findCreation(stream.ID))
 	switch event.Kind {
 	case api.EventStreamAlarmRaised, api.EventStreamAlarmCleared, api.EventAlarmRaised, api.EventAlarmCleared:
-		kind, _, _ := strings.Cut(event.Message, ":")
-		event.Message = cmp.Or(s.RedactText(kind, event.Message, hasSources), kind)
+		id, _ := alarm.ParseEvent(&event)
+		event.Message = s.RedactText(string(id.Kind), event.Message, hasSources)
+		if event.Message == "" || (id.Target == "" && !s.HasAllSites()) { // Without a target, it describes all receivers.
+			event.Message = string(id.Kind)
+		}
 	case api.EventStreamCreated, api.EventStreamUpdated, api.EventStreamDeleted:
 		if !f.isOwnEvent(event) { // The message of the token's own request names only what it sees.
 			event.Message = ""

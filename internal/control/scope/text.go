@@ -27,7 +27,7 @@ var (
 		string(api.CauseInputLost), string(api.CauseInputErrors), string(api.CauseInputReplaced), string(api.CauseOverRate), string(api.CauseSourceSwitch),
 		string(api.CauseInputDefect), string(api.AlarmStandbyLost), string(api.AlarmInputSkew),
 		string(api.EventInputRestored), string(api.EventInputOverRate), string(api.EventInputOverRateEnded), string(api.EventInputErrorsEnded),
-		string(api.EventInputReplacedEnded), string(api.EventInputSwitched),
+		string(api.EventInputReplacedEnded), string(api.EventInputDefectEnded), string(api.EventInputSwitched),
 		"input-failed", "lost", "unreachable", "unknown", warningKind,
 	}
 )

@@ -23,19 +23,27 @@ type Managers struct {
 	Alarms []api.Alarm
 }
 
-// ListLoggedAlarms returns the alarms whose events come from alarm.DiffEvents. The leader
-// calls it twice a second, so it must not judge the receivers.
+// ListLoggedAlarms returns the alarms that need events, critical ones first. Those include api.AlarmInputLost for a silent standby input.
 func (v View) ListLoggedAlarms(managers Managers) []api.Alarm {
-	return slices.Concat(
-		v.listReportedAlarms(),
-		v.listStarvingParents(),
-		v.listDownManagers(managers),
-		managers.Alarms,
-	)
+	reported := v.listReportedAlarms()
+	alarms := v.collectAlarms(managers, reported)
+	alarms.Add(reported...)
+	return alarms.List()
+}
+
+// DiffAlarmEvents returns the events that current lacks for active, which is a result of ListLoggedAlarms.
+func (v View) DiffAlarmEvents(current *state.State, active []api.Alarm) []api.Event {
+	return v.cache.alarmLog.DiffEvents(v.now, current, active)
 }
 
 // ListAlarms returns every fault that lasts now, critical ones first.
 func (v View) ListAlarms(managers Managers) []api.Alarm {
+	sorted := v.collectAlarms(managers, v.listReportedAlarms()).List()
+	v.fillStartTimes(sorted)
+	return sorted
+}
+
+func (v View) collectAlarms(managers Managers, reported []api.Alarm) alarm.Set {
 	alarms := alarm.Set{}
 	alarms.Add(slices.Concat(convertInParallel(v.State.ListStreams(), v.listStreamAlarms)...)...)
 	for _, collision := range v.State.ListSharedOutputs(v.now) {
@@ -44,14 +52,14 @@ func (v View) ListAlarms(managers Managers) []api.Alarm {
 		}
 	}
 	// Whether a silent input is api.AlarmInputLost or api.AlarmStandbyLost depends on the stream's other input.
-	alarms.Add(slices.DeleteFunc(v.ListLoggedAlarms(managers), func(logged api.Alarm) bool { return logged.Kind == api.AlarmInputLost })...)
+	alarms.Add(slices.DeleteFunc(slices.Clone(reported), func(fault api.Alarm) bool { return fault.Kind == api.AlarmInputLost })...)
+	alarms.Add(v.listStarvingParents()...)
+	alarms.Add(v.listDownManagers(managers)...)
+	alarms.Add(managers.Alarms...)
 	v.addNodeAlarms(alarms)
 	v.addLinkAlarms(alarms)
 	v.addCertificateAlarm(alarms, managers.Statuses)
-
-	sorted := alarms.List()
-	v.fillStartTimes(sorted)
-	return sorted
+	return alarms
 }
 
 func (v View) addNodeAlarms(alarms alarm.Set) {
@@ -110,7 +118,7 @@ func (v View) listDownManagers(managers Managers) (alarms []api.Alarm) {
 			continue
 		}
 		down := api.Alarm{Kind: api.AlarmManagerDown, Target: manager.ID, Message: "its state is " + string(manager.State)}
-		if manager.State != api.ManagerUp && (manager.State != api.ManagerBehind || alarm.ListOpenEvents(v.State)[alarm.GetEventKey(down)] != nil) {
+		if manager.State != api.ManagerUp && (manager.State != api.ManagerBehind || v.cache.alarmLog.ListOpenEvents(v.State)[alarm.GetID(down)] != nil) {
 			alarms = append(alarms, down)
 		}
 	}

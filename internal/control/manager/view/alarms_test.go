@@ -7,7 +7,6 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
-	"github.com/palomar-broadcast/treecast/internal/control/alarm"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 	"github.com/palomar-broadcast/treecast/internal/must"
@@ -30,7 +29,8 @@ func TestManagerHasOnePairOfEventsAcrossLeaders(t *testing.T) {
 	} {
 		leaderView := New(now, driver.State(), &admission.Monitor{}) // Each step has a new leader.
 		alarms := leaderView.ListLoggedAlarms(Managers{OwnID: "m1", Statuses: []api.ManagerStatus{{ID: "m2", State: step.managerState}}})
-		events := alarm.DiffEvents(now, driver.State(), alarms)
+		alarms = slices.DeleteFunc(alarms, func(active api.Alarm) bool { return active.Kind == api.AlarmNoReport })
+		events := leaderView.DiffAlarmEvents(driver.State(), alarms)
 		if !slices.EqualFunc(events, step.expected, func(event api.Event, kind api.EventKind) bool { return event.Kind == kind && event.Subject == "m2" }) {
 			t.Fatalf("step %d: the events are %+v, expected %v of m2", index, events, step.expected)
 		}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/alarm"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/control/verdict"
 	"github.com/palomar-broadcast/treecast/internal/plan"
@@ -71,6 +72,7 @@ type Cache struct {
 	network *networkConditions
 	// deliveries is indexed by stream number modulo its length.
 	deliveries [1 << 14]atomic.Pointer[delivery]
+	alarmLog   alarm.Log
 }
 
 // assessNetwork returns the same pointer for as long as the conditions stay the same.
