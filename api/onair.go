@@ -122,10 +122,17 @@ type OutputStatus struct {
 	IsStandby bool `json:"standby,omitempty"`
 	// TakenBy is the id of the stream that has taken the output's address for now.
 	TakenBy string `json:"taken_by,omitempty"`
+	// IsTakerSilent is set if that stream has sent nothing for 1 s, although this one is live.
+	IsTakerSilent bool `json:"taker_silent,omitempty"`
 	// ConnectionCount is the number of connected SRT or native peers.
 	ConnectionCount int `json:"connection_count,omitempty"`
 	// DropCount counts the messages that a slow or unreachable peer did not get.
 	DropCount uint64 `json:"drop_count"`
 	// SRTConnections may be up to 5 s old, and omits a change of a round trip below 5 ms or a quarter.
 	SRTConnections []SRTConnection `json:"srt_connections,omitempty"`
+}
+
+// DescribeSilentTaker returns the detail of CauseOutputFailed for OutputStatus.IsTakerSilent.
+func DescribeSilentTaker(takerID string) string {
+	return "stream " + takerID + " has taken an output, and sends nothing"
 }

@@ -10,6 +10,9 @@ import (
 // wordPattern matches each id of a node, also within the default id of a link, and omits a final full stop.
 var wordPattern = regexp.MustCompile(`[A-Za-z0-9._-]*[A-Za-z0-9_-]`)
 
+// silentTakerPattern matches the only text of networkTextKinds that names another stream.
+var silentTakerPattern = regexp.MustCompile(api.DescribeSilentTaker(`\S+`))
+
 // A text is of a cause, an alarm, an event or a condition of the dashboard. One of any other kind
 // than these may name another stream, so a selective scope omits it.
 var (
@@ -42,7 +45,7 @@ func (s *Scope) RedactText(kind, text string, hasSources bool) string {
 		return text
 	}
 	if slices.Contains(networkTextKinds, kind) || (hasSources && slices.Contains(sourceTextKinds, kind)) {
-		return s.RedactSites(text)
+		return s.RedactSites(silentTakerPattern.ReplaceAllLiteralString(text, api.DescribeSilentTaker(api.HiddenID)))
 	}
 	return ""
 }

@@ -22,6 +22,7 @@ func TestIncidentNamesNothingOfOtherSites(t *testing.T) {
 		{api.Incident{Cause: api.CauseInputReplaced, Target: "Removed", Detail: "by 192.0.2.7"}, api.Incident{Target: api.HiddenID}},
 		{api.Incident{Cause: api.CauseInputReplaced, Target: "A", Detail: "by 192.0.2.7"}, api.Incident{Target: "A", Detail: "by 192.0.2.7"}},
 		{api.Incident{Cause: api.CausePreempted, Target: "A", Detail: "pre-empted by stream rival"}, api.Incident{Target: "A"}},
+		{api.Incident{Cause: api.CauseOutputFailed, Detail: api.DescribeSilentTaker("rival")}, api.Incident{Detail: api.DescribeSilentTaker(api.HiddenID)}},
 		{api.Incident{Cause: "a-later-cause", Target: "A", Detail: "rival"}, api.Incident{Target: "A"}},
 	} {
 		history := api.StreamHistory{Incidents: []api.Incident{test.incident}}
@@ -38,6 +39,20 @@ func TestAlarmEventMustNameOneOfTheTokensSites(t *testing.T) {
 	for message, expected := range map[string]bool{"output-failed: A, refused": true, "output-failed: AB, refused": false, "output-failed: Removed, refused": false} {
 		if actual := filter.SeesEvent(api.Event{Kind: api.EventStreamAlarmRaised, Subject: "feed", Message: message, Audience: "feed\n"}); actual != expected {
 			t.Errorf("the event %q is visible: %v, expected %v", message, actual, expected)
+		}
+	}
+}
+
+func TestEventsOfAnAlarmAboutSeveralSitesShowOnlyItsKind(t *testing.T) {
+	filter := newScopeOfSiteA(t).NewEventFilter(state.New())
+	for _, kind := range []api.EventKind{api.EventStreamAlarmRaised, api.EventStreamAlarmCleared} {
+		event := api.Event{Kind: kind, Subject: "feed", Message: "receivers-down: 2 of 9 receivers do not get it intact: A, AB", Audience: "feed\n"}
+		if message := filter.RedactEvent(event).Message; !filter.SeesEvent(event) || message != "receivers-down" {
+			t.Errorf("%s is hidden, or has the message %q", kind, message)
+		}
+		event.Message = "receivers-down: 1 of 9 receivers do not get it intact: AB"
+		if filter.SeesEvent(event) {
+			t.Errorf("%s of another site is visible", kind)
 		}
 	}
 }

@@ -207,13 +207,16 @@ func (r *Receiver) RecordOutputFailure(start, end monotime.Time, lostCount uint6
 // RecordNoOutput notes that the stream had no output between start and end.
 // If the span stops before the next Sample, it had none until its end.
 func (r *Receiver) RecordNoOutput(start, end monotime.Time, detail string) {
+	if start == end {
+		return
+	}
 	r.addOccurrence(occurrence{cause: api.CauseNoOutput, start: start, end: end, detail: detail})
 	r.lacksOutput = true
 }
 
 // RecordYield replaces Sample while the gateway does not receive the stream, because a take has its outputs.
-// The span stays on air without an output, and the next message starts a new one.
-func (r *Receiver) RecordYield(start, end monotime.Time, detail string) {
+// The span stays on air, and the next message starts a new one.
+func (r *Receiver) RecordYield(start, end monotime.Time) {
 	if r.current == nil {
 		return
 	}
@@ -225,12 +228,17 @@ func (r *Receiver) RecordYield(start, end monotime.Time, detail string) {
 	r.lastArrival = end
 	r.lastDeparture = end
 	r.hasYielded = true
-	r.RecordNoOutput(start, end, detail)
+	r.lacksOutput = false
 }
 
 // IsPlaying reports whether messages are flowing, and the first of them has left the playout buffer.
 func (r *Receiver) IsPlaying(now monotime.Time) bool {
 	return r.IsOnAir() && int64(now) > r.current.OnAirAt
+}
+
+// IsSilent reports whether the stream is monitored, and no message is leaving the gateway.
+func (r *Receiver) IsSilent(now monotime.Time) bool {
+	return r.current != nil && !r.IsPlaying(now) && (r.isOnAir || now > r.lastDeparture)
 }
 
 // faultDetails holds the causes that only a receiver can observe, in their order of precedence, with a default for the detail.

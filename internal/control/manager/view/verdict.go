@@ -243,6 +243,8 @@ func classifyOutputs(outputs []api.OutputStatus) outputSummary {
 	var idleURL, takenBy string
 	for _, output := range outputs {
 		switch isUnconnected := output.ConnectionCount == 0; {
+		case output.IsTakerSilent:
+			return outputSummary{fault: api.CauseOutputFailed, detail: api.DescribeSilentTaker(output.TakenBy)}
 		case output.TakenBy != "":
 			takenBy = output.TakenBy
 		case output.Error != "":

@@ -44,6 +44,7 @@ func (r *Receiver) Measure(now monotime.Time) api.ReceiverStatus {
 		outputStatus.Error, output.unreportedError = cmp.Or(outputStatus.Error, output.unreportedError), ""
 		outputDropCount += outputStatus.DropCount
 		outputStatus.IsStandby = output.site != nil && !output.site.isSending
+		outputStatus.IsTakerSilent = r.Recorder.takerSilence.isFailure && output.hasSilentTaker(now)
 		if !slices.Contains(r.directOutputs, output) {
 			outputStatus.DropCount += r.playout.Counters().DropCount
 		}
@@ -105,6 +106,7 @@ type receiverRecorder struct {
 	sampledMessageCount uint64
 	// sampledDropCount is that of the playout buffer.
 	sampledDropCount uint64
+	takerSilence     takerSilence
 }
 
 func (r *Receiver) recordMessage(now monotime.Time, ingest framing.Timestamp) {
@@ -131,8 +133,11 @@ func (r *Receiver) sample(now monotime.Time) {
 		recorder.Drain(now)
 	}
 	start := max(r.set.sampledAt, recorder.createdAt)
+	outputs := r.appendOutputs(make([]*Interval, 0, usualOutputCount))
+	absentSince := r.sampleTakers(start, now, outputs)
 	if r.forwarder.HasYielded() && !r.hasMessages() {
-		recorder.RecordYield(start, now, "a take has its outputs")
+		recorder.RecordYield(start, now)
+		recorder.RecordNoOutput(absentSince, now, "a take has its outputs")
 		return
 	}
 	recorder.Sample(now)
@@ -144,7 +149,7 @@ func (r *Receiver) sample(now monotime.Time) {
 	// An SRT listener drops nothing while it has no peer. That is a failure only if no other output delivers the stream.
 	unconnectedURL, isAccountedFor, absence := "", false, "no output and no native receiver"
 	status := &r.set.sampledOutputStatus
-	for _, output := range r.appendOutputs(make([]*Interval, 0, usualOutputCount)) {
+	for _, output := range outputs {
 		measureOutput(output, status)
 		if status.Error != "" && output.IsOpen && output.Address.Scheme == endpoint.SchemeUDP {
 			output.unreportedError = status.Error
@@ -171,7 +176,7 @@ func (r *Receiver) sample(now monotime.Time) {
 	switch {
 	case isAccountedFor, !recorder.IsOnAir():
 	case unconnectedURL == "":
-		recorder.RecordNoOutput(start, now, absence)
+		recorder.RecordNoOutput(absentSince, now, absence)
 	case recorder.IsPlaying(start):
 		recorder.RecordOutputFailure(start, now, messageCount, endpoint.RedactStreamIDs("no decoder is connected to "+unconnectedURL))
 	}

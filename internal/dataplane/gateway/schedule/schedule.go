@@ -51,14 +51,22 @@ func (b *Binding[T, Adapter, Owner]) IsTakenBy(rival *Binding[T, Adapter, Owner]
 	return isConcurrent && !rival.IsOver && rival.CutRank > b.TakeRank && b.SharesAddress(rival)
 }
 
-// GetTakerID returns api.OutputStatus.TakenBy.
-func (b *Binding[T, Adapter, Owner]) GetTakerID() string {
+// FindTaker returns the binding that has taken the address from b, or nil.
+func (b *Binding[T, Adapter, Owner]) FindTaker() *Binding[T, Adapter, Owner] {
 	taker := b
 	for taker.Access == AccessDisplaced && taker.Holder.TakeRank > taker.TakeRank {
 		taker = taker.Holder
 	}
 	if taker == b {
-		return ""
+		return nil
 	}
-	return taker.Stream.Info.ID
+	return taker
+}
+
+// GetTakerID returns api.OutputStatus.TakenBy.
+func (b *Binding[T, Adapter, Owner]) GetTakerID() string {
+	if taker := b.FindTaker(); taker != nil {
+		return taker.Stream.Info.ID
+	}
+	return ""
 }
