@@ -24,6 +24,13 @@ type LocalStore interface {
 // FindLostPeriods returns a nodeapi.RecordOverflow for each period whose records the managers once confirmed to nodeID and no
 // longer have, as after a restore. A run among records, the node's upload, would otherwise prove that time to be free of incidents.
 func FindLostPeriods(ctx context.Context, store LocalStore, nodeID string, records []nodeapi.HistoryRecord) (lost []nodeapi.HistoryRecord, err error) {
+	// A stall splits a process into several runs, and the loss covers all of them.
+	bootStarts := map[uint64]int64{}
+	for _, run := range records {
+		if run.Kind == nodeapi.RecordRun {
+			bootStarts[run.Boot] = min(run.StartAt, cmp.Or(bootStarts[run.Boot], run.StartAt))
+		}
+	}
 	for _, run := range records {
 		if run.Kind != nodeapi.RecordRun || run.ConfirmedUntil == 0 {
 			continue
@@ -44,7 +51,7 @@ func FindLostPeriods(ctx context.Context, store LocalStore, nodeID string, recor
 			// No log reaches a sequence number as high as a time in nanoseconds, and a repeated upload gives the same one.
 			lost = append(lost, nodeapi.HistoryRecord{
 				RecordID: nodeapi.RecordID{Boot: run.Boot, Sequence: uint64(run.ConfirmedUntil)}, Revision: 1, Kind: nodeapi.RecordOverflow,
-				StartAt: cmp.Or(storedUntil, min(run.StartAt, run.ConfirmedUntil)-lossTolerance), EndAt: run.ConfirmedUntil,
+				StartAt: cmp.Or(storedUntil, min(bootStarts[run.Boot], run.ConfirmedUntil)-lossTolerance), EndAt: run.ConfirmedUntil,
 			})
 		}
 	}

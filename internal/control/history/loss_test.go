@@ -60,3 +60,18 @@ func TestLinkOutageInProgressAtABackupLastsOnlyIfItsNodeRepeatsIt(t *testing.T) 
 		}
 	}
 }
+
+func TestLostTimeIsUnknownAlthoughTheGatewayStalledDuringTheRestore(t *testing.T) {
+	f := newStreamFixture(t, "east")
+	start := f.getTime(0).UnixNano()
+	f.uploadAfterRestore("east", nodeapi.HistoryRecord{
+		RecordID: nodeapi.RecordID{Sequence: 1}, Kind: nodeapi.RecordReceiverSpan, IsOpen: true, StreamID: "match", StreamNumber: 1,
+		StartAt: start, OnAirAt: start, EndAt: f.getTime(100).UnixNano(),
+	}, nodeapi.HistoryRecord{
+		RecordID: nodeapi.RecordID{Sequence: 2}, Kind: nodeapi.RecordRun,
+		StartAt: f.getTime(100.2).UnixNano(), EndAt: f.getTime(101).UnixNano(), ConfirmedUntil: f.getTime(60).UnixNano(),
+	})
+	if actual, expected := f.formatReport(), "41 0 60"; actual != expected {
+		t.Errorf("got %q, expected %q", actual, expected)
+	}
+}

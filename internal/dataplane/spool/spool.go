@@ -5,8 +5,10 @@
 package spool
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -115,6 +117,7 @@ func (s *Spool) CountRecords() int {
 }
 
 // listRunsLast orders records so that no prefix of the result has a run without that run's incidents.
+// The runs are in order of time, because the managers date a loss of records from the first one that they get.
 func listRunsLast(records map[nodeapi.RecordID]nodeapi.HistoryRecord) []nodeapi.HistoryRecord {
 	var others, runs []nodeapi.HistoryRecord
 	for _, record := range records {
@@ -124,6 +127,7 @@ func listRunsLast(records map[nodeapi.RecordID]nodeapi.HistoryRecord) []nodeapi.
 			others = append(others, record)
 		}
 	}
+	slices.SortFunc(runs, func(a, b nodeapi.HistoryRecord) int { return cmp.Compare(a.StartAt, b.StartAt) })
 	return append(others, runs...)
 }
 
