@@ -72,7 +72,7 @@ func (p *pathSample) markRestorable(s *stream) []bool {
 	request := arcload.Claim{Stream: s.number, Priority: s.spec.Priority, RateBps: s.committed.Newest().ReservedBps()}
 	return graph.MarkReachable(s.source.index, func(arc topology.ArcIndex) bool {
 		isPrimary, isPlanned := findTrees(graph, s.committed.Generations, arc)
-		isAllowed := isPlanned || graph.IsRelay(graph.Arc(arc).To)
+		isAllowed := isPlanned || graph.IsBackbone(arc)
 		isFed := isPrimary && p.branches[streamArc{s.number, arc}].Class == scheduler.Primary
 		return p.isUsable[arc] && isAllowed && (isFed || p.loads[arc].HasRoom(request, p.network.getReservableBps(arc)))
 	})

@@ -12,8 +12,12 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// maxRestorationGap is the limit of P5.
-const maxRestorationGap = time.Second
+const (
+	// maxRestorationGap is the limit of P5.
+	maxRestorationGap = time.Second
+	// tableCheckTime is how long a gateway that was cut off may wait for a second neighbour to confirm its table (I11).
+	tableCheckTime = time.Second
+)
 
 // checkRestorationGap verifies P5 on a gap that P3 does not cover.
 func (r *receiverChecker) checkRestorationGap(gap history.Interval) {
@@ -50,8 +54,20 @@ func (r *receiverChecker) listTimesWithoutPath(interval history.Interval) (times
 		if current.Overlaps(interval) && !r.hasRestorationPath(current, acceptAnyArc) {
 			times = append(times, current.Interval)
 		}
+		withTableCheck := current.Extend(0, tableCheckTime)
+		if withTableCheck.Overlaps(interval) && (r.isCutOff(current, r.stream.Spec.Source) || r.isCutOff(current, r.subscription.Site)) {
+			times = append(times, withTableCheck)
+		}
 	}
 	return times
+}
+
+// isCutOff reports whether a gateway has no usable link.
+func (r *receiverChecker) isCutOff(current outage, gatewayID string) bool {
+	gateway, _ := r.healthyPaths.graph.FindNode(gatewayID)
+	return !slices.ContainsFunc(r.healthyPaths.graph.Neighbors(gateway), func(neighbor topology.Neighbor) bool {
+		return !current.isUnusable[neighbor.Arc.Link()]
+	})
 }
 
 // listShortages returns the times around the samples within interval in which the receiver had a path, but none with
@@ -96,14 +112,14 @@ func (r *receiverChecker) newRoomTest(sample history.Sample) func(topology.ArcIn
 }
 
 // hasRestorationPath reports whether healthy arcs that hasRoom accepts lead from the source to the receiver.
-// Outside the plan, a path enters no gateway and uses no link with standby_feeds: false.
+// Outside the plan, a path uses only backbone links, and none with standby_feeds: false.
 func (r *receiverChecker) hasRestorationPath(current outage, hasRoom func(topology.ArcIndex) bool) bool {
 	graph, trees := r.healthyPaths.graph, r.getListing(current.Start).Plan
 	source, _ := graph.FindNode(r.stream.Spec.Source)
 	receiver, _ := graph.FindNode(r.subscription.Site)
 	return graph.MarkReachable(source, func(index topology.ArcIndex) bool {
 		isPlanned := isOnTree(graph, index, trees.Primary, trees.PrimaryLinks) || isOnTree(graph, index, trees.Backup, trees.BackupLinks)
-		isAllowed := isPlanned || (graph.IsRelay(graph.Arc(index).To) && graph.AllowsStandbyFeeds(index.Link()))
+		isAllowed := isPlanned || (graph.IsBackbone(index) && graph.AllowsStandbyFeeds(index.Link()))
 		return isAllowed && !current.isUnusable[index.Link()] && hasRoom(index)
 	})[receiver]
 }

@@ -42,8 +42,14 @@ func TestP5ExcusesOnlyAReceiverWithoutAPathThatFits(t *testing.T) {
 	addFaults := func(faults ...history.Fault) func(*history.History) {
 		return func(h *history.History) { h.Faults = append(h.Faults, faults...) }
 	}
-	cutUntil := func(end time.Duration) func(*history.History) {
-		return addFaults(historytest.NewFault(defectAt, workload.OpCut, "r1:r2"), historytest.NewFault(end, workload.OpHeal, "r1:r2"))
+	cutUntil := func(linkID string, end time.Duration) func(*history.History) {
+		return addFaults(historytest.NewFault(defectAt, workload.OpCut, linkID), historytest.NewFault(end, workload.OpHeal, linkID))
+	}
+	cutOffUntil := func(end time.Duration) func(*history.History) {
+		return func(h *history.History) {
+			cutUntil("r1:east", end)(h)
+			addFaults(cutAt(defectAt, workload.Impairment{}, "r3:east")...)(h)
+		}
 	}
 	for _, test := range []struct {
 		name               string
@@ -61,8 +67,10 @@ func TestP5ExcusesOnlyAReceiverWithoutAPathThatFits(t *testing.T) {
 		{"no path", stop, addFaults(cutAt(defectAt, workload.Impairment{}, "r1:r2")...), "", 0},
 		{"only a lossy path", stop, addFaults(cutAt(defectAt, workload.Impairment{LossPercent: 30}, "r1:r2")...), "", 0},
 		{"a path with jitter", hold, addFaults(cutAt(defectAt, workload.Impairment{JitterMs: 5}, "r1:r2")...), "P5 not-restored", 0},
-		{"path that returns 0.9 s earlier", hold, cutUntil(defectAt + 3100*ms), "", 0},
-		{"path that returns 1.1 s earlier", hold, cutUntil(defectAt + 2900*ms), "P5 not-restored", 0},
+		{"path that returns 0.9 s earlier", hold, cutUntil("r1:r2", defectAt+3100*ms), "", 0},
+		{"path that returns 1.1 s earlier", hold, cutUntil("r1:r2", defectAt+2900*ms), "P5 not-restored", 0},
+		{"gateway's only link that returns 1.9 s earlier", hold, cutOffUntil(defectAt + 2100*ms), "", 0},
+		{"gateway's only link that returns 2.1 s earlier", hold, cutOffUntil(defectAt + 1900*ms), "P5 not-restored", 0},
 		{"link without standby feeds", stop, func(h *history.History) { h.Topology.Links[6].StandbyFeeds = new(false) }, "", 0},
 		{"guarantees that leave room", hold, setLoad(arcload.Load{PrimaryBps: room}), "P5 not-restored", 0},
 		{"guarantees that leave none", stop, setLoad(arcload.Load{PrimaryBps: room + 1}), "", 1},
