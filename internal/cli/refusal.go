@@ -30,7 +30,7 @@ func formatRefusal(refusal *api.Refusal) string {
 	addLine(len(refusal.Receivers) > 0, "receivers affected", formatIDList(refusal.Receivers))
 	addLine(refusal.MaxRateMbps > 0, "highest rate that fits", fmt.Sprintf("%g Mbit/s", refusal.MaxRateMbps))
 	addLine(!refusal.ConflictAt.IsZero(), "conflict at", formatLocalTime(refusal.ConflictAt, timeLayout))
-	addLine(!refusal.NearestStartAt.IsZero(), "nearest free start", formatLocalTime(refusal.NearestStartAt, timeLayout))
+	addLine(!refusal.NearestStartAt.IsZero(), "start that fits", formatLocalTime(refusal.NearestStartAt, timeLayout))
 	addLine(!refusal.LatestEndAt.IsZero(), "latest end that fits", formatLocalTime(refusal.LatestEndAt, timeLayout))
 	addLine(refusal.MarginOnly, "conflicts only with", "the margins that are reserved before and after each booking")
 	addLine(refusal.MinLatencyMs > 0, "lowest latency limit", fmt.Sprintf("--max-latency-ms %v", refusal.MinLatencyMs))

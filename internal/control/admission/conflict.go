@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// maxStartProbeCount bounds the planner runs that look for a refusal's nearest start.
+	// maxStartProbeCount bounds the planner runs in each of the two searches for a refusal's nearest start.
 	maxStartProbeCount = 6
 	// maxTracedShortfallCount bounds the shortfalls of one such run whose times are excluded from the next.
 	maxTracedShortfallCount = 3
@@ -35,7 +35,7 @@ func (in Input) explainConflictTime(problem *api.Problem, shortfall ledger.Short
 	return in.State.SelectInstant(instant)
 }
 
-// suggestOtherTimes adds to problem whether only the margins conflict, and the nearest start that fits.
+// suggestOtherTimes adds to problem whether only the margins conflict, and another start that fits.
 func (in Input) suggestOtherTimes(problem *api.Problem, request planner.Request, refusal *planner.Refusal) {
 	if !in.allTime.Ledger().HasBookings() || in.isCancelled() {
 		return
@@ -53,8 +53,9 @@ func (in Input) suggestOtherTimes(problem *api.Problem, request planner.Request,
 	if stored := in.allTime.FindStream(in.subject.ID); stored != nil && in.mayBeOnAir(stored) {
 		return
 	}
-	if document.NearestStartAt = in.findNearestStart(others, request, refusal); !document.NearestStartAt.IsZero() {
-		problem.Detail += "; the nearest start that fits is " + formatTime(document.NearestStartAt)
+	document.NearestStartAt = in.findNearerStart(in.findFittingStart(others, request, refusal))
+	if !document.NearestStartAt.IsZero() {
+		problem.Detail += "; a start at " + formatTime(document.NearestStartAt) + " fits"
 	}
 }
 
@@ -97,11 +98,10 @@ func (in Input) newAddressProblem(stream, other *state.Stream, cause, remedy str
 	return problem
 }
 
-// findNearestStart returns a start at which the planner admits the selected stream with the same duration, or the
+// findFittingStart returns a start at which the planner admits the selected stream with the same duration, or the
 // zero Time. Each refused plan shows the times at which its arcs are too full, and the next probe avoids them.
-func (in Input) findNearestStart(others *ledger.Ledger, request planner.Request, refusal *planner.Refusal) time.Time {
-	spec := in.subject.Spec
-	requestedAt := slices.MaxFunc([]time.Time{spec.StartAt, in.Now}, time.Time.Compare)
+func (in Input) findFittingStart(others *ledger.Ledger, request planner.Request, refusal *planner.Refusal) time.Time {
+	requestedAt := in.getRequestedStart()
 	reservedLength := in.subject.Period.GetReserved().End - ledger.NewInstant(requestedAt)
 	excludedStarts := []ledger.Interval{{Start: ledger.AllTime.Start, End: ledger.NewInstant(in.Now)}}
 	for probeCount := 0; probeCount < maxStartProbeCount && !in.isCancelled(); probeCount++ {
@@ -117,11 +117,7 @@ func (in Input) findNearestStart(others *ledger.Ledger, request planner.Request,
 		if !found {
 			break
 		}
-		shifted := new(*in.subject)
-		if shifted.Spec.StartAt = start.ToTime(); !spec.EndAt.IsZero() {
-			shifted.Spec.EndAt = start.ToTime().Add(spec.EndAt.Sub(requestedAt))
-		}
-		shifted.Period = computePeriod(shifted)
+		shifted := in.shiftSubject(start.ToTime())
 		if inUse := in.listAddressConflicts(shifted); len(inUse) > 0 {
 			excludedStarts = append(excludedStarts, inUse...)
 			continue
@@ -138,6 +134,55 @@ func (in Input) findNearestStart(others *ledger.Ledger, request planner.Request,
 		}
 	}
 	return time.Time{}
+}
+
+// findNearerStart returns a start that fits and is nearer than fittingAt, which may be zero, or else fittingAt.
+// findFittingStart waits for the arcs of one plan, but the end of a booking may free another path sooner.
+func (in Input) findNearerStart(fittingAt time.Time) time.Time {
+	requestedAt := in.getRequestedStart()
+	reserved := in.subject.Period.GetReserved()
+	var starts []time.Time
+	for _, other := range in.allTime.ListReservedStreams() {
+		period := other.Period.GetReserved()
+		if other.ID == in.subject.ID || !period.Overlaps(reserved) {
+			continue
+		}
+		if period.End < ledger.AllTime.End {
+			starts = append(starts, period.End.ToTime().Add(nodeapi.MaxClockError+time.Second-1).Truncate(time.Second))
+		}
+		if period.Start > ledger.AllTime.Start && reserved.End < ledger.AllTime.End {
+			starts = append(starts, requestedAt.Add(period.Start.ToTime().Sub(reserved.End.ToTime())).Truncate(time.Second))
+		}
+	}
+	compareDistances := func(a, b time.Time) int { return cmp.Compare(a.Sub(requestedAt).Abs(), b.Sub(requestedAt).Abs()) }
+	starts = slices.DeleteFunc(starts, func(start time.Time) bool { return start.Before(in.Now) || compareDistances(start, fittingAt) >= 0 })
+	slices.SortStableFunc(starts, compareDistances)
+	starts = slices.CompactFunc(starts, time.Time.Equal)
+	for _, start := range starts[:min(len(starts), maxStartProbeCount)] {
+		shifted := in.shiftSubject(start)
+		if in.isCancelled() || len(in.listAddressConflicts(shifted)) > 0 || checkNewLoop(in.allTime, shifted.ID, api.StreamSpec{}, shifted.Spec) != nil {
+			continue
+		}
+		if _, refused := in.selectStream(shifted).planBase(shifted); refused == nil {
+			return start.UTC()
+		}
+	}
+	return fittingAt
+}
+
+func (in Input) getRequestedStart() time.Time {
+	return slices.MaxFunc([]time.Time{in.subject.Spec.StartAt, in.Now}, time.Time.Compare)
+}
+
+// shiftSubject returns the selected stream with another start and the same duration.
+func (in Input) shiftSubject(startAt time.Time) *state.Stream {
+	shifted := new(*in.subject)
+	shifted.Spec.StartAt = startAt
+	if endAt := in.subject.Spec.EndAt; !endAt.IsZero() {
+		shifted.Spec.EndAt = startAt.Add(endAt.Sub(in.getRequestedStart()))
+	}
+	shifted.Period = computePeriod(shifted)
+	return shifted
 }
 
 // listAddressConflicts returns, for each stream that has an address of stream at the same time, the starts of stream at which they overlap.
