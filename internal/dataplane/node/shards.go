@@ -195,9 +195,6 @@ func (n *Node) runShards(now monotime.Time, others []*Node) {
 	s.group = group
 	s.others.Store(&others)
 	ReserveProcessors(len(all) + 1)
-	for _, shard := range all {
-		shard.slabs.useHugePages()
-	}
 	for _, shard := range others {
 		s.runLoop(func() error { return shard.Run(s.ctx) })
 	}

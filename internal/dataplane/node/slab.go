@@ -13,7 +13,7 @@ const (
 	hugePageSize = 2 << 20
 	slabSize     = hugePageSize
 	// Address space is mapped in regions, because a mapping waits for any slab that
-	// is being populated. The first region has small pages: on a virtual machine a huge
+	// is being populated. A gateway's first region has small pages: on a virtual machine a huge
 	// page is usually cold, and a slow fault stalls the whole process (journal/startup-stalls.md).
 	firstRegionSize = 64 * slabSize
 	regionSize      = 256 * slabSize
@@ -47,19 +47,14 @@ func newSlabAllocator() *slabAllocator {
 	return &slabAllocator{spares: make(chan []byte, maxSpareCount)}
 }
 
-// populateFirstSpares takes a relay's first page faults before it has a link, when
-// slow ones do no harm. Those slabs can therefore be huge pages.
+// populateFirstSpares takes a relay's first page faults before it has a link, when slow ones do no harm. A relay
+// that needs more is busy, and saves more with huge pages than their faults cost. See journal/fixed-cost.md.
 func (a *slabAllocator) populateFirstSpares() {
-	a.mapRegion(firstRegionSize, unix.MADV_NOHUGEPAGE)
-	a.mapRegion(firstSpareCount*slabSize, unix.MADV_HUGEPAGE)
+	a.mapRegion(regionSize, unix.MADV_HUGEPAGE)
 	for ; a.spareCount < firstSpareCount; a.spareCount++ {
 		a.populateSpare(a.takeUnusedSlab())
 	}
 }
-
-// useHugePages follows populateFirstSpares in a shard. Its many streams spread the packets of
-// a batch over as many pages, and its host has idle cores for the faults. See journal/shards.md.
-func (a *slabAllocator) useHugePages() { _ = unix.Madvise(a.regions[0], unix.MADV_HUGEPAGE) }
 
 func (a *slabAllocator) AllocateSlab() []byte {
 	var slab []byte
