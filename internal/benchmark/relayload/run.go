@@ -54,7 +54,11 @@ type Result struct {
 	// BusiestLoopLoad is the highest share of the time that one of the relay's event loops was busy.
 	BusiestLoopLoad float64 `json:"busiest_loop_load"`
 	// GatewayCPUCores is that of all sources and sinks, which share the host with the relay.
-	GatewayCPUCores float64 `json:"gateway_cpu_cores"`
+	GatewayCPUCores    float64 `json:"gateway_cpu_cores"`
+	BusiestGatewayLoad float64 `json:"busiest_gateway_load"`
+	// These are the highest shares of the time in which a shard of the relay, or a gateway, had the lag of an overload.
+	OverloadShare        float64 `json:"overload_share"`
+	GatewayOverloadShare float64 `json:"gateway_overload_share"`
 	// BusiestLinkLoad is the highest wire rate of an outgoing link over its capacity.
 	BusiestLinkLoad     float64 `json:"busiest_link_load"`
 	IterationsPerSecond float64 `json:"iterations_per_second"`
@@ -158,12 +162,14 @@ func summarizeSamples(scenario Scenario, samples map[string]sample) Result {
 		StreamCount: len(scenario.streams), OutputGbps: relay.SentPayloadBps / 1e9, CPUCores: relay.CPUCores,
 		BusiestLinkLoad: relay.BusiestLinkBps / float64(scenario.sinkCapacityBps), IterationsPerSecond: relay.IterationsPerSecond,
 		PeakMemoryMiB: float64(relay.PeakMemoryBytes) / mebibyte, AllocationCount: relay.AllocationCount,
-		ShardCount: relay.ShardCount, BusiestLoopLoad: relay.BusiestLoopLoad,
+		ShardCount: relay.ShardCount, BusiestLoopLoad: relay.BusiestLoopLoad, OverloadShare: relay.OverloadShare,
 	}
 	latencies := newLatencyHistogram()
 	for id, measured := range samples {
 		if id != relayID {
 			result.GatewayCPUCores += measured.CPUCores
+			result.BusiestGatewayLoad = max(result.BusiestGatewayLoad, measured.BusiestLoopLoad)
+			result.GatewayOverloadShare = max(result.GatewayOverloadShare, measured.OverloadShare)
 			result.InputGbps += measured.SentPayloadBps / 1e9
 		}
 		result.ResentCount += measured.ResentCount

@@ -20,6 +20,7 @@ type sample struct {
 	SentPayloadBps, BusiestLinkBps float64
 	ShardCount                     int
 	BusiestLoopLoad, BusyLoopCount float64
+	OverloadShare                  float64
 	PeakMemoryBytes                uint64
 	AllocationCount                uint64
 	ResentCount, SuspicionCount    uint64
@@ -65,6 +66,7 @@ func compareReadings(first, last *reading) sample {
 		IterationsPerSecond: float64(last.status.Loop.IterationCount-first.status.Loop.IterationCount) / seconds,
 		PeakMemoryBytes:     last.process.VmHWM,
 		AllocationCount:     last.memory.Mallocs - first.memory.Mallocs,
+		OverloadShare:       (last.status.Engine.OverloadTime - first.status.Engine.OverloadTime).Seconds() / seconds,
 		ShardCount:          len(last.status.Shards),
 	}
 	for index, before := range first.status.Shards {
