@@ -16,6 +16,8 @@ import (
 // branch sends a stream to one peer. It is a cursor into the log, so it queues no
 // packet, and it sends each packet once however many generations the peer subscribes to.
 type branch struct {
+	// flow is first, because the scheduler prefetches what follows it.
+	flow   scheduler.Flow
 	stream *Stream
 	peer   *peer
 	// hasMarker is set while a marker waits. The first may leave when the cursor has reached markerSequence.
@@ -30,7 +32,6 @@ type branch struct {
 	// rateBps is the rate of flow.
 	rateBps  int64
 	sentKeys sentKeys
-	flow     scheduler.Flow
 	cursor   streamlog.Cursor
 	// childNext is the latest position that the peer has reported.
 	childNext uint64
@@ -42,17 +43,18 @@ type branch struct {
 // a datagram of another size ends a batch of the kernel.
 type sentKeys [streamkey.KeyCount]struct{ number, packetCount uint8 }
 
-// countPacket reports whether the next packet under key number must carry that key.
-func (k *sentKeys) countPacket(number uint8) bool {
+// isSpent reports whether no further packet under key number must carry that key.
+func (k *sentKeys) isSpent(number uint8) bool {
+	sent := &k[number%streamkey.KeyCount]
+	return sent.number == number && sent.packetCount == keyedPacketCount
+}
+
+func (k *sentKeys) countPacket(number uint8) {
 	sent := &k[number%streamkey.KeyCount]
 	if sent.number != number {
 		sent.number, sent.packetCount = number, 0
 	}
-	if sent.packetCount == keyedPacketCount {
-		return false
-	}
 	sent.packetCount++
-	return true
 }
 
 func (s *Stream) findBranch(peer *peer) *branch {

@@ -240,8 +240,12 @@ func (b *branch) SendNext(now monotime.Time) (size int, hasBacklog bool) {
 
 func (b *branch) sendPacket(now monotime.Time, sequence uint64, sealed []byte) int {
 	header := wire.PacketHeader{PacketID: b.stream.getPacketID(sequence)}
-	if key := b.stream.keys.FindKey(sealed); key != nil && b.sentKeys.countPacket(key.Number) {
-		header.HasKey, header.Key = true, *key
+	// The ring of keys is rarely in the cache.
+	if !b.sentKeys.isSpent(sealed[0]) {
+		if key := b.stream.keys.FindKey(sealed); key != nil {
+			b.sentKeys.countPacket(key.Number)
+			header.HasKey, header.Key = true, *key
+		}
 	}
 	peer := b.peer
 	size := peer.session.SendPacket(now, &header, sealed)

@@ -56,6 +56,7 @@ func (e *Engine) advancePipeline(now monotime.Time, peer *peer) {
 	if packet := e.pipeline.getPacket(2); packet != nil {
 		if packet.stream = e.findCachedStream(packet.Stream); packet.stream != nil {
 			packet.stream.prefetchDependencies(packet.Sequence, packet.sealed[0])
+			packet.stream.prefetchUpstream(peer)
 		}
 	}
 	if packet := e.pipeline.getPacket(3); packet != nil && packet.stream != nil {
@@ -108,6 +109,14 @@ func (s *Stream) prefetchDependencies(sequence uint64, keyNumber uint8) {
 	s.log.Prefetch(sequence)
 	for _, branch := range s.branches {
 		prefetch.Value(branch)
+	}
+}
+
+func (s *Stream) prefetchUpstream(from *peer) {
+	if s.firstUpstream.peer != from {
+		for _, upstream := range s.upstreams {
+			prefetch.Value(upstream)
+		}
 	}
 }
 

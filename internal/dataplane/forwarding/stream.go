@@ -42,19 +42,20 @@ type Stream struct {
 	// isOnStandby is set at a relay that carries the stream only as a standby feed.
 	isOnStandby bool
 	// branches and upstreams have one element for each peer, however many routes use it.
-	branches []*branch
+	branches  []*branch
+	upstreams []*upstream
 	// These are the first storage of output, branches and upstreams, because each
 	// further object that a packet touches is a cache miss.
-	outputStorage output
-	firstBranches [4]*branch
-	firstUpstream upstream
+	outputStorage  output
+	firstBranches  [4]*branch
+	firstUpstreams [2]*upstream
+	firstUpstream  upstream
 
 	entry          nodeapi.Stream
 	keys           streamkey.Ring
 	previousEpoch  wire.Epoch
 	epochStartedAt monotime.Time
 	routes         []*route
-	upstreams      []*upstream
 	repair         repairState
 	yieldState
 
@@ -70,6 +71,7 @@ type Stream struct {
 func newStream(engine *Engine, number uint32) *Stream {
 	stream := &Stream{engine: engine, number: number, log: *streamlog.New(&engine.pool), deadline: monotime.Never}
 	stream.branches = stream.firstBranches[:0]
+	stream.upstreams = stream.firstUpstreams[:0]
 	return stream
 }
 

@@ -14,6 +14,8 @@ const (
 	paddingDivisor = 8
 	// Frames go behind later packets, where they end a batch, if those take at most maxFrameDelay on the link.
 	maxFrameDelay = 500 * time.Microsecond
+	// prefetchDistance packets are sealed between the prefetch of a payload and its copy.
+	prefetchDistance = 3
 )
 
 // outbox holds a datagram of frames and the packets that follow it, until the next frames or Flush. A datagram gets
@@ -116,7 +118,9 @@ func (s *Session) sealQueuedPackets(idleBytes int) {
 	if len(queue.packets) == 0 {
 		return
 	}
-	prefetch.Slice(queue.packets[0].payload)
+	for index := range min(len(queue.packets), prefetchDistance) {
+		prefetch.Slice(queue.packets[index].payload)
+	}
 	if len(queue.packets) > 1 {
 		s.segmentation.largestBatchBytes = max(s.segmentation.largestBatchBytes, queue.packetBytes)
 	}
@@ -124,7 +128,9 @@ func (s *Session) sealQueuedPackets(idleBytes int) {
 		s.sealPacketsInBatches(idleBytes)
 	} else {
 		for index := range queue.packets {
-			prefetch.Slice(queue.packets[min(index+1, len(queue.packets)-1)].payload)
+			if ahead := index + prefetchDistance; ahead < len(queue.packets) {
+				prefetch.Slice(queue.packets[ahead].payload)
+			}
 			s.sealPacket(&queue.packets[index], 0)
 		}
 	}
@@ -148,7 +154,9 @@ func (s *Session) sealPacketsInBatches(idleBytes int) {
 		}
 		order := plan.orderPackets()
 		for index, planned := range order {
-			prefetch.Slice(packets[order[min(index+1, len(order)-1)].number-1].payload)
+			if ahead := index + prefetchDistance; ahead < len(order) {
+				prefetch.Slice(packets[order[ahead].number-1].payload)
+			}
 			s.sealPacket(&packets[planned.number-1], int(planned.paddingSize))
 		}
 	}

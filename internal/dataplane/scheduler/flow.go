@@ -44,16 +44,24 @@ type Sender interface {
 	Prefetch(level int)
 }
 
-// PrefetchLevelCount is the number of pointers between a Sender and its next datagram.
-const PrefetchLevelCount = 3
+const (
+	// PrefetchLevelCount is the number of pointers between a Sender and its next datagram.
+	PrefetchLevelCount = 3
+	// prefetchStride is the number of sends between two levels. One send takes less time than an access to memory.
+	prefetchStride = 3
+	// senderSize is how much a send is expected to touch of a Sender that starts with its Flow.
+	senderSize = 4 * prefetch.LineSize
+)
 
 // prefetchFlows announces the next sends, in the order of flows.
 func prefetchFlows(flows []*Flow) {
-	if len(flows) > PrefetchLevelCount {
-		prefetch.Value(flows[PrefetchLevelCount])
+	if index := PrefetchLevelCount*prefetchStride + prefetchStride - 1; index < len(flows) {
+		prefetch.Bytes(flows[index], senderSize)
 	}
-	for index := min(len(flows), PrefetchLevelCount) - 1; index >= 0; index-- {
-		flows[index].Sender.Prefetch(PrefetchLevelCount - 1 - index)
+	for level := range PrefetchLevelCount {
+		if index := (PrefetchLevelCount-level)*prefetchStride - 1; index < len(flows) {
+			flows[index].Sender.Prefetch(level)
+		}
 	}
 }
 
