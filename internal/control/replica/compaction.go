@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
@@ -9,24 +11,32 @@ import (
 const (
 	// maxReplayBytes is the size of the applied entries that triggers a snapshot. It bounds the
 	// time that a restart spends on the log, because one entry may hold a batch of any size.
-	maxReplayBytes        = 1 << 20
+	maxReplayBytes = 1 << 20
+	// A large state waits for entries of 1/replayShareDivisor of its size, because it would otherwise be written each second under load.
+	replayShareDivisor    = 2
 	snapshotCheckInterval = time.Second
 )
 
 // runCompaction replaces the applied entries with snapshots, until the replica stops or a snapshot fails.
 func (n *node) runCompaction() error {
 	var bytesInSnapshot int64
+	replayLimitBytes := int64(maxReplayBytes)
 	for ctxtime.Sleep(n.lifetime, snapshotCheckInterval) == nil {
 		n.mutex.Lock()
 		snapshotIndex := n.log.snapshotIndex
 		n.mutex.Unlock()
 		applied, appliedBytes := n.applier.applied.Load(), n.applier.appliedBytes.Load()
-		isDue := applied.Index >= snapshotIndex+n.config.SnapshotThreshold || appliedBytes-bytesInSnapshot >= maxReplayBytes
+		isDue := applied.Index >= snapshotIndex+n.config.SnapshotThreshold || appliedBytes-bytesInSnapshot >= replayLimitBytes
 		if applied.Index > snapshotIndex && isDue {
 			if err := n.takeSnapshot(); err != nil {
 				return err
 			}
+			file, err := os.Stat(filepath.Join(n.disk.storage.directory, snapshotFileName))
+			if err != nil {
+				return err
+			}
 			bytesInSnapshot = appliedBytes
+			replayLimitBytes = max(maxReplayBytes, file.Size()/replayShareDivisor)
 		}
 	}
 	return nil
