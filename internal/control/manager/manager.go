@@ -161,6 +161,7 @@ func (m *manager) runSession(ctx, leadership context.Context) {
 	review.Go(func() { m.reviewAlarms(ctx, session) })
 	review.Go(func() { m.promoteLearners(ctx, session) })
 	review.Go(func() { m.archiveStreams(ctx) })
+	review.Go(func() { m.watches.HandOverWatches(ctx, func() int { return len(m.replica.GetRecentRole().UpPeers) }) })
 	m.Logger.Info("admission stopped", "cause", session.Run(ctx))
 	cancel(nil)
 	review.Wait()

@@ -51,7 +51,9 @@ type builtUpdate struct {
 // ServeWatch calls send with the node's table at or after request.Position, and then with
 // deltas, until ctx ends or send fails. It returns an *api.Problem only before the first call.
 func (h *Hub) ServeWatch(ctx context.Context, nodeID string, request nodeapi.WatchRequest, send func(*nodeapi.WatchUpdate) error) error {
-	wakeups := h.addWatch(nodeID)
+	ctx, cancel := context.WithCancelCause(ctx) // The end of the watch takes its update out of the builders' queue.
+	defer cancel(nil)
+	wakeups := h.addWatch(nodeID, cancel)
 	defer h.removeWatch(wakeups)
 	if err := h.waitForPosition(ctx, request.Position); err != nil {
 		return err
@@ -59,8 +61,6 @@ func (h *Hub) ServeWatch(ctx context.Context, nodeID string, request nodeapi.Wat
 	if err := sealedtable.ValidatePublicKey(request.PublicKey); err != nil {
 		return api.NewProblem(api.ProblemInvalid, "%v", err)
 	}
-	ctx, cancel := context.WithCancel(ctx) // The end of the watch takes its update out of the builders' queue.
-	defer cancel()
 	w := &watch{
 		hub: h, nodeID: nodeID, request: request, send: send, heartbeat: time.NewTimer(heartbeatPeriod),
 		feed: tablefeed.New(h.identity, bufio.NewReaderSize(rand.Reader, nonceBufferBytes), nodeID, request.PublicKey),
