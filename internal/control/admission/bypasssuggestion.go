@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/planner"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 // SuggestionRequest asks another replica for the plans of one stream. It has what only the leader knows.
@@ -98,14 +99,27 @@ func (in Input) acceptSuggestedBypass(stream *state.Stream, base state.Generatio
 	if len(stream.Generations) > 0 && omitsServedReceiver(in.State, stream.Newest(), suggested.Plan, base.Plan.ListReceivers(graph)) {
 		return bypass, false
 	}
-	request := in.newBypassRequest(stream, base)
-	others := replaceReservations(in.State.Ledger(), request.Held, nil)
-	if len(planner.ListShortfalls(others, suggested.Plan, request)) > 0 ||
-		!in.State.Outage().FitsBesideDetours(others, listPlanArcs(graph, suggested.Plan, stream)) {
+	if !in.fitsAsBypass(stream, base, suggested.Plan) {
 		return bypass, false
 	}
 	bypass = newBypassGeneration(base)
 	bypass.Plan = suggested.Plan
 	bypass.IsPartial = suggested.IsPartial
 	return bypass, true
+}
+
+// fitsAsBypass reports whether p fits the ledger that the planner would get. It builds that ledger only for the arcs that are nearly full.
+func (in Input) fitsAsBypass(stream *state.Stream, base state.Generation, p *plan.Plan) bool {
+	graph, reserved := in.State.Graph(), in.State.Ledger()
+	isTight := make([]bool, graph.ArcCount())
+	for _, needed := range listPlanArcs(graph, p, stream) {
+		isTight[needed.Arc] = reserved.LoadBps(needed.Arc)+in.State.Outage().SumDetourBps(reserved, needed.Arc)+needed.PrimaryBps > reserved.ReservableBps(needed.Arc)
+	}
+	// The load of a node depends on all its arcs, and a sending pair also reserves the reverse of a plan's arcs.
+	needsAllArcs := graph.HasThroughputLimits() || graph.HasPartner(p.Source) || p.RemoteBackup != nil
+	isRelevant := func(arc topology.ArcIndex) bool { return needsAllArcs || isTight[arc] }
+	request := in.newBypassRequest(stream, base)
+	request.Held = slices.DeleteFunc(request.Held, func(held plan.ArcReservation) bool { return !isRelevant(held.Arc) })
+	reserved, request = in.buildBypassLedgerOn(isRelevant, replaceReservations(reserved, request.Held, nil), request, nil)
+	return len(planner.ListShortfalls(releaseHeld(reserved, request), p, request)) == 0
 }

@@ -163,9 +163,13 @@ func replaceReservations(l *ledger.Ledger, removed, added plan.Reservations) *le
 // The moves do not clear the shortfall of a node either.
 func hasForcedArc(graph *topology.Graph, shortfalls []ledger.Shortfall) bool {
 	return slices.ContainsFunc(shortfalls, func(shortfall ledger.Shortfall) bool {
-		site := max(graph.Arc(shortfall.Arc).From, graph.Arc(shortfall.Arc).To)
-		return shortfall.IsOfNode() || (!graph.IsRelay(site) && len(graph.Neighbors(site)) <= 2)
+		return shortfall.IsOfNode() || isForcedArc(graph, shortfall.Arc)
 	})
+}
+
+func isForcedArc(graph *topology.Graph, arc topology.ArcIndex) bool {
+	site := max(graph.Arc(arc).From, graph.Arc(arc).To)
+	return !graph.IsRelay(site) && len(graph.Neighbors(site)) <= 2
 }
 
 // moveOneHolder moves one stream off the arc on which beneficiary has shortfall. Most holders of a

@@ -170,9 +170,12 @@ func (in Input) planMove(stream *state.Stream) ([]state.Generation, *refusedPlan
 			return []state.Generation{moved}, nil
 		}
 	}
-	request := newPlanRequest(graph, stream)
-	request.Avoid, request.AllowExposed = listDecommissioned(in.State), true
-	request.AllowLateTakeover = hasLateTakeover(graph, base)
+	var request planner.Request
+	if base.IsExposed || usesDecommissioned(in.State, stream) { // Most streams only need a bypass, and the request sums their reservations.
+		request = newPlanRequest(graph, stream)
+		request.Avoid, request.AllowExposed = listDecommissioned(in.State), true
+		request.AllowLateTakeover = hasLateTakeover(graph, base)
+	}
 	if usesDecommissioned(in.State, stream) {
 		request.Previous = cmp.Or(in.clearedPlan, request.Previous)
 		moved, err := in.findGeneration(stream, state.Moved, request)

@@ -12,7 +12,8 @@ import (
 
 // A suggestion is outdated once other requests have taken more than 1/outdatedShareDivisor of
 // what was free on one of its arcs. A burst would otherwise fill the arcs that were cheapest at its start.
-const outdatedShareDivisor = 8
+// Less than 1/priceStepDivisor of an arc's capacity changes its price too little for that, however full it is.
+const outdatedShareDivisor, priceStepDivisor = 8, 32
 
 // PlanSuggestion is a base plan for a CreateStream that was made on another state, such as a follower's.
 // The planner starts from it, so it saves the search, but is checked like any other plan.
@@ -101,6 +102,21 @@ func listFreeBps(reserved *ledger.Ledger, selected plan.Reservations) []int64 {
 	return freeBps
 }
 
+// isOutdated ignores the arcs of a site with two links, both of which every plan reserves. arcs are those of s.Plan.
+func (s *PlanSuggestion) isOutdated(reserved *ledger.Ledger, arcs plan.Reservations) bool {
+	if len(s.FreeBps) != len(arcs) {
+		return true
+	}
+	graph := reserved.Graph()
+	for offset, freeBps := range listFreeBps(reserved, arcs) {
+		arc, earlierBps := arcs[offset].Arc, s.FreeBps[offset]
+		if earlierBps-freeBps > max(earlierBps/outdatedShareDivisor, reserved.ReservableBps(arc)/priceStepDivisor) && !isForcedArc(graph, arc) {
+			return true
+		}
+	}
+	return false
+}
+
 // planSuggested returns the result of planRequested that starts from suggestion, or nil if that is nil, outdated or refused.
 // Beside bookings it saves the peak of the whole network, without which the planner may only check the plan.
 func (in Input) planSuggested(stream *state.Stream, suggestion *PlanSuggestion) []state.Generation {
@@ -109,8 +125,7 @@ func (in Input) planSuggested(stream *state.Stream, suggestion *PlanSuggestion) 
 	}
 	arcs := listPlanArcs(in.State.Graph(), suggestion.Plan, stream)
 	in = in.selectNewStream(stream, arcs)
-	isSimilar := func(earlierBps, freeBps int64) bool { return earlierBps-freeBps <= earlierBps/outdatedShareDivisor }
-	if !slices.EqualFunc(suggestion.FreeBps, listFreeBps(in.State.Ledger(), arcs), isSimilar) {
+	if suggestion.isOutdated(in.State.Ledger(), arcs) {
 		return nil
 	}
 	in.clearedPlan = suggestion.Plan

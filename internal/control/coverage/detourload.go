@@ -36,16 +36,12 @@ func (o *Outage) RecountDetourLoad(
 	}
 }
 
-// FitsBesideDetours reports whether the primary rate of each of needed fits reserved while the outage's detours carry traffic.
-// It counts a stream that several failures detour over one arc once for each.
-func (o *Outage) FitsBesideDetours(reserved *ledger.Ledger, needed plan.Reservations) bool {
-	return !slices.ContainsFunc(needed, func(reservation plan.ArcReservation) bool {
-		loadBps := reserved.PrimaryBps(reservation.Arc) + reservation.PrimaryBps
-		for _, failure := range o.causes {
-			loadBps += reserved.SpareBps(reservation.Arc, failure)
-		}
-		return loadBps > reserved.ReservableBps(reservation.Arc)
-	})
+// SumDetourBps returns the rate of the detours that the outage activates on arc. A stream that two failures detour over it counts twice.
+func (o *Outage) SumDetourBps(reserved *ledger.Ledger, arc topology.ArcIndex) (sumBps int64) {
+	for _, failure := range o.causes {
+		sumBps += reserved.SpareBps(arc, failure)
+	}
+	return sumBps
 }
 
 // findMaxSpareBps returns the highest spare rate of arc under one of the outage's failures.

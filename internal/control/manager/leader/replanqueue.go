@@ -81,8 +81,8 @@ func (q *replanQueue) finishTask(task *replanTask) {
 	delete(q.tasks, task.request.ID)
 }
 
-// getDecidingLimit gives cut-off receivers every worker. Protection leaves half of them for its tables and for operators' requests,
-// or a quarter while the followers plan.
+// getDecidingLimit gives cut-off receivers every worker. Protection leaves half of them for its tables and for operators' requests.
+// While the followers plan, a task mostly waits, so more are in progress.
 // Optional tasks run one at a time, because each deletion makes them due again.
 func (q *replanQueue) getDecidingLimit(task *replanTask) int {
 	switch {
@@ -91,7 +91,7 @@ func (q *replanQueue) getDecidingLimit(task *replanTask) int {
 	case task.request.IsOptional:
 		return 1
 	case len(q.waiting) >= minRemoteBacklog:
-		return max(min(q.maxDecidingCount, 2), q.maxDecidingCount*3/4)
+		return 2 * q.maxDecidingCount
 	}
 	return min(q.maxDecidingCount, max(2, q.maxDecidingCount/2))
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -66,8 +67,9 @@ type Session struct {
 	// Previews of drains and deratings replan many streams, so they have a third.
 	requestPool, replanPool, previewPool *plannerPool
 
-	// remoteReplanCount counts the replans that wait for a follower.
-	remoteReplanCount atomic.Int64
+	// suggestionCount counts the creates and replans that wait for a follower.
+	suggestionCount  atomic.Int64
+	suggestionWindow *semaphore.Weighted
 
 	streamLocks  keyedLocks
 	attemptLocks keyedLocks
@@ -95,6 +97,8 @@ func NewSession(config Config) *Session {
 		replanPool:  newPlannerPool(runtime.GOMAXPROCS(0), maxReplanQueueDelay),
 		previewPool: newPlannerPool(max(1, runtime.GOMAXPROCS(0)/2), planningTimeout),
 		begun:       make(chan struct{}),
+
+		suggestionWindow: semaphore.NewWeighted(int64(suggestionsPerWorker * runtime.GOMAXPROCS(0))),
 	}
 }
 

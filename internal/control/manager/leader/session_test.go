@@ -274,13 +274,17 @@ func (*manualLog) ReleaseWitnesses(context.Context, ...string) error { return ni
 
 func TestBusyLeaderPlansOnlyForAFollowerThatHasFailed(t *testing.T) {
 	runWithSession(t, func(t *testing.T, log *manualLog) {
-		followerErr := error(api.NewProblem(api.ProblemOverloaded, "no follower is free"))
 		log.session.config.SuggestPlan = func(context.Context, admission.SuggestionRequest) (*admission.PlanSuggestion, error) {
-			return nil, followerErr
+			return nil, errors.New("connection refused")
 		}
 		log.session.replanPool.addCallers(log.session.requestPool.workerCount)
-		log.startCall(t.Context(), newCreate("news", 1)).expectResult(t, api.ProblemOverloaded)
-		followerErr = errors.New("connection refused")
+		windowSize := int64(suggestionsPerWorker * log.session.requestPool.workerCount)
+		log.session.suggestionWindow.TryAcquire(windowSize)
+		refused := log.startCall(t.Context(), newCreate("news", 1))
+		time.Sleep(suggestionWindowTimeout)
+		synctest.Wait()
+		refused.expectResult(t, api.ProblemOverloaded)
+		log.session.suggestionWindow.Release(windowSize)
 		create := log.startCall(t.Context(), newCreate("news", 1))
 		log.finishProposal(nil)
 		create.expectResult(t, succeeded)

@@ -24,8 +24,6 @@ const (
 
 	// callTimeout bounds what a follower that has stopped costs a request.
 	callTimeout = time.Second
-	// queueTimeout is how long a request waits for a follower.
-	queueTimeout = 4 * time.Second
 )
 
 // NewHandler returns the handler of Path. It leaves a quarter of the cores to the follower's other work.
@@ -66,12 +64,9 @@ func NewClient(httpClient *http.Client, listFollowers func() []api.TopologyManag
 	return &Client{httpClient, callQueue{listFollowers: listFollowers, maxCallCount: runtime.GOMAXPROCS(0), callCounts: map[string]int{}}}
 }
 
-// SuggestPlan returns a follower's answer to planRequest. The error is an api.ProblemOverloaded if no follower became free.
+// SuggestPlan returns a follower's answer to planRequest.
 func (c *Client) SuggestPlan(ctx context.Context, planRequest admission.SuggestionRequest) (*admission.PlanSuggestion, error) {
-	waiting, stopWaiting := context.WithTimeoutCause(ctx, queueTimeout,
-		api.NewProblem(api.ProblemOverloaded, "the request has waited %v for a planner; retry later", queueTimeout))
-	defer stopWaiting()
-	address, err := c.queue.beginCall(waiting)
+	address, err := c.queue.beginCall(ctx)
 	if err != nil {
 		return nil, err
 	}
