@@ -73,13 +73,18 @@ type phase struct {
 	run  func(*benchmark, context.Context, *PhaseResult) error
 	// stopsManagers is set if the phase causes an election.
 	stopsManagers bool
+	// warmUpTime passes, with the readers, before the measurement.
+	warmUpTime time.Duration
 }
 
 const createPhase, relayPhase = "create", "relay-death"
 
+// idleWarmUpTime outlasts the history that the creates cause: each receiver revises its record 2 and 16 s after its start.
+const idleWarmUpTime = 20 * time.Second
+
 var phases = []phase{
 	{name: createPhase, run: (*benchmark).createStreams},
-	{name: "idle", run: (*benchmark).stayIdle},
+	{name: "idle", run: (*benchmark).stayIdle, warmUpTime: idleWarmUpTime},
 	{name: "steady", run: (*benchmark).sendSteadyRequests},
 	{name: relayPhase, run: (*benchmark).killBusiestRelay},
 	{name: "three-relays", run: (*benchmark).killThreeRelays},

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 )
 
 // ownProcess is the key of this process among the managers' ids.
@@ -29,6 +30,11 @@ func (b *benchmark) measurePhase(ctx context.Context, next phase) (PhaseResult, 
 		return result, err
 	}
 	readID := before.Leader // Only the leader's metrics have the streams.
+	if next.warmUpTime > 0 {
+		stopReaders := b.startReaders(ctx, readID)
+		_ = ctxtime.Sleep(ctx, next.warmUpTime) // The phase checks ctx.
+		stopReaders()
+	}
 	var profiles errgroup.Group
 	profileEnd := make(chan struct{})
 	if next.stopsManagers {
