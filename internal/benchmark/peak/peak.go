@@ -2,9 +2,11 @@
 package peak
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,6 +19,15 @@ import (
 
 // warmUpTime lets all streams start. The launcher logs its progress at that time, which starts the CPU loss.
 const warmUpTime = 15 * time.Second
+
+// DefaultFault is the default of Options.Fault.
+const DefaultFault = "kill"
+
+var faults = map[string]workload.Event{
+	DefaultFault:  {Op: workload.OpKill, Fault: workload.Fault{Target: workload.TargetBusiestRelay}},
+	"pause":       {Op: workload.OpPause, Fault: workload.Fault{Target: workload.TargetBusiestRelay}},
+	"one-way-cut": {Op: workload.OpCut, Fault: workload.Fault{Target: workload.TargetBusiestLink, OneWay: true}},
+}
 
 // Load describes the traffic and the faults of a run.
 type Load struct {
@@ -38,7 +49,11 @@ type Options struct {
 	Load
 	// Binary is the path of the treecast program.
 	Binary string
-	// Duration is the time from the end of the warm-up to the kill.
+	// NetworkSeed, if not zero, selects a generated network and peak in place of Palomar's.
+	NetworkSeed uint64
+	// Fault is a key of faults.
+	Fault string
+	// Duration is the time from the end of the warm-up to the fault.
 	Duration        time.Duration
 	CPULossDuration time.Duration
 	// ReportPath is that of emulate.Options.
@@ -69,12 +84,14 @@ func Run(ctx context.Context, options Options) (Result, error) {
 }
 
 func (o Options) buildEmulation() (emulate.Options, error) {
-	network, topologyErr := topology.Parse("palomar.topology.json", workload.PalomarTopology)
-	creates, workloadErr := workload.Parse("palomar-peak.jsonl", workload.PalomarPeak)
-	if err := errors.Join(topologyErr, workloadErr); err != nil {
+	network, creates, err := loadNetwork(o.NetworkSeed)
+	if err != nil {
 		return emulate.Options{}, err
 	}
-	creates = slices.DeleteFunc(creates, func(event workload.Event) bool { return event.Op != workload.OpCreate })
+	last, isKnown := faults[cmp.Or(o.Fault, DefaultFault)]
+	if !isKnown {
+		return emulate.Options{}, fmt.Errorf("--fault is %q, must be one of %v", o.Fault, slices.Sorted(maps.Keys(faults)))
+	}
 	if o.StreamCount < 1 || o.StreamCount > len(creates) {
 		return emulate.Options{}, fmt.Errorf("--streams is %d, must be from 1 to %d", o.StreamCount, len(creates))
 	}
@@ -84,7 +101,6 @@ func (o Options) buildEmulation() (emulate.Options, error) {
 		}
 	}
 	var events []workload.Event
-	last := workload.Event{Op: workload.OpKill, Fault: workload.Fault{Target: workload.TargetBusiestRelay}}
 	for index, create := range creates[:o.StreamCount] {
 		if o.IsMixed {
 			create.Traffic = selectMixedTraffic(index)

@@ -53,3 +53,21 @@ func TestOnlyTheMixedPeakHasTrafficFields(t *testing.T) {
 		}
 	}
 }
+
+func TestOptionsSelectTheFaultAndTheNetwork(t *testing.T) {
+	options := Options{Load: Load{StreamCount: 100, RateScale: 1}, Fault: "one-way-cut", NetworkSeed: 7}
+	generated, err := options.buildEmulation()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if last := generated.Events[len(generated.Events)-1]; len(generated.Events) != 101 || last.Op != workload.OpCut || !last.Fault.OneWay {
+		t.Errorf("the workload has %d events and ends with %+v, expected 100 creates and a one-way cut", len(generated.Events), last)
+	}
+	if relays := generated.Topology.Relays; len(relays) != 60 || relays[0].ID == "nyc" {
+		t.Errorf("the relays are %v, expected 60 generated ones", relays)
+	}
+	options.Fault = "flood"
+	if _, err := options.buildEmulation(); err == nil || !strings.Contains(err.Error(), `--fault is "flood"`) {
+		t.Errorf("an unknown fault gives the error %v", err)
+	}
+}
