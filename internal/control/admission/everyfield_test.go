@@ -96,6 +96,7 @@ func TestEachFieldOfAPatchIsStoredByItself(t *testing.T) {
 		{BackupSource: new("D")}, {SourceMode: new(api.SourceModeMerge)}, {MaxSkewMs: new(100.0)}, {StartAt: c.now.Add(150 * time.Minute)},
 		{EndAt: c.now.Add(4 * time.Hour)}, {OpenEnded: true}, {Priority: new(1)}, {Preemptible: new(true)},
 		{SuspendReceivers: []string{"B"}}, {ResumeReceivers: []string{"B"}},
+		{MaxLatencyMs: new(0.0)}, {LatencyMs: new(3000.0)}, {MaxSkewMs: new(200.0)},
 	}
 	for field := range reflect.TypeFor[api.StreamPatch]().Fields() {
 		if !slices.ContainsFunc(patches, func(patch api.StreamPatch) bool { return !reflect.ValueOf(patch).FieldByName(field.Name).IsZero() }) {
@@ -108,6 +109,7 @@ func TestEachFieldOfAPatchIsStoredByItself(t *testing.T) {
 		if c.FindStream("s").FormatETag() == previous.FindStream("s").FormatETag() {
 			t.Errorf("the patch %s was accepted and not stored", formatJSON(patch))
 		}
+		c.checkTableDiffs(previous)
 		c.runFor(time.Second)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"reflect"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -248,6 +249,9 @@ func (s *State) buildChangedStream(previous *Stream, change StreamChange) (*Stre
 	}
 	stream.updateFloor(s.graph)
 	stream.updateProgress(previous, change, s.metadata.Applied)
+	if s.HasClusterVersion(nodeapi.ClusterVersion4) && stream.hasOtherTimingOptions(previous) {
+		stream.TableRevision++
+	}
 	stream.updateScheduleProgress(previous, s.metadata.Applied)
 	return stream, nil
 }
@@ -274,6 +278,12 @@ func (s *Stream) updateProgress(previous *Stream, change StreamChange, position 
 	if hasNewEndpoints || change.MarkDeleted || change.changesReservations() {
 		s.TableRevision++
 	}
+}
+
+// hasOtherTimingOptions reports whether the tables differ in an option that may leave the latency and the plan as they are.
+func (s *Stream) hasOtherTimingOptions(previous *Stream) bool {
+	return previous.Number != 0 &&
+		(!reflect.DeepEqual(s.Spec.MaxSkewMs, previous.Spec.MaxSkewMs) || (s.Spec.MaxLatencyMs == nil) != (previous.Spec.MaxLatencyMs == nil))
 }
 
 func (s *State) changeGenerations(stream *Stream, change StreamChange) error {
