@@ -22,6 +22,8 @@ const (
 	MaxSuspicionTime = 24 * time.Millisecond
 	// HopTime is what a node's event loop adds to the delay of a datagram.
 	HopTime = time.Millisecond
+	// BusyHopTime is what it adds on a host on which it also waits for a core.
+	BusyHopTime = 3 * time.Millisecond
 )
 
 // Timing holds the delays of a plan. All are one way.
@@ -96,9 +98,16 @@ func (t *timedTrees) computeAddedTime(detour *Detour) time.Duration {
 
 func (d *Detour) getTransitTime() time.Duration { return d.Delay + time.Duration(len(d.Arcs))*HopTime }
 
+// ComputeBusyRoundTrip returns how long the detour takes to start without a standby feed, on busy hosts.
+func (d *Detour) ComputeBusyRoundTrip() time.Duration {
+	return 2 * (d.Delay + time.Duration(len(d.Arcs))*BusyHopTime)
+}
+
 func (t *timedTrees) computeExpectedSwitchover() (longest time.Duration) {
+	arrivals := t.computeArrivalTimes()
 	for _, detour := range t.detours {
 		longest = max(longest, t.computeAddedTime(&detour).Abs())
+		longest = max(longest, arrivals[detour.Origin]+detour.getTransitTime()-arrivals[detour.Node])
 		if pullTime, _ := detour.SplitAtFeed(t.graph); pullTime > 0 && !t.Hitless {
 			longest = max(longest, TypicalSuspicionTime+pullTime)
 		}

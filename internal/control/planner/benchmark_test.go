@@ -36,7 +36,7 @@ func listRequests(t testing.TB, graph *topology.Graph, events []workload.Event) 
 	return requests
 }
 
-// admitAll plans requests in order on an empty ledger, and returns the longest detour and expected gap.
+// admitAll plans requests in order on an empty ledger, and returns the longest busy round trip of a detour and expected gap.
 func admitAll(t testing.TB, graph *topology.Graph, requests []Request) (longestDetour, longestGap time.Duration) {
 	t.Helper()
 	l := ledger.New(graph)
@@ -44,7 +44,10 @@ func admitAll(t testing.TB, graph *topology.Graph, requests []Request) (longestD
 		p := requirePlan(t, l, request, Options{})
 		l.Add(computeReservations(graph, p, request.PayloadBps))
 		timing := p.ComputeTiming(graph, request.PayloadBps)
-		longestDetour, longestGap = max(longestDetour, timing.MaxDetourDelay), max(longestGap, timing.ExpectedGap)
+		longestGap = max(longestGap, timing.ExpectedGap)
+		for _, detour := range p.ListDetours(graph) {
+			longestDetour = max(longestDetour, detour.ComputeBusyRoundTrip())
+		}
 	}
 	if shortfalls := l.ListShortfalls(); len(shortfalls) > 0 {
 		t.Fatal(shortfalls[0].Describe(graph))
@@ -57,13 +60,12 @@ func TestPeaksAreAdmittedWithShortDetours(t *testing.T) {
 		topologyFile, workloadFile []byte
 		maxDetour, maxGap          time.Duration
 	}{
-		// No plan for the small peak has a longest detour below 26.3 ms.
-		"small":   {workload.SmallTopology, workload.SmallPeak, 28 * time.Millisecond, 25 * time.Millisecond},
-		"palomar": {workload.PalomarTopology, workload.PalomarPeak, 28 * time.Millisecond, 35 * time.Millisecond},
+		"small":   {workload.SmallTopology, workload.SmallPeak, 77 * time.Millisecond, 25 * time.Millisecond},
+		"palomar": {workload.PalomarTopology, workload.PalomarPeak, 80 * time.Millisecond, 30 * time.Millisecond},
 	} {
 		graph, requests := loadExample(t, example.topologyFile, example.workloadFile)
 		if longestDetour, longestGap := admitAll(t, graph, requests); longestDetour > example.maxDetour || longestGap > example.maxGap {
-			t.Errorf("%s: the longest detour is %v and the longest gap %v, expected at most %v and %v", name, longestDetour, longestGap, example.maxDetour, example.maxGap)
+			t.Errorf("%s: the longest round trip of a detour is %v and the longest gap %v, expected at most %v and %v", name, longestDetour, longestGap, example.maxDetour, example.maxGap)
 		}
 	}
 }

@@ -101,7 +101,7 @@ func (b *blockBuilder) addPath(relay vertex) {
 	b.addPath(parent)
 	b.setParent(&b.draft, relay, e)
 	// Under a delay limit, a branch also pays for the delay up to where it starts.
-	b.search.relaxVertex(relay, b.search.distance[parent]+b.delayWeight*b.edges[e].delayMs, e)
+	b.search.relaxVertex(relay, b.search.distance[parent]+b.weighDelay(e), e)
 	for _, offset := range b.relayDemands[relay] {
 		if d := &b.demands[offset]; b.draft.servers[offset] == noVertex && b.canServe(relay, d) {
 			b.draft.servers[offset] = relay

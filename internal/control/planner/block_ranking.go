@@ -76,7 +76,7 @@ func (b *blockBuilder) estimateBackupWeight(e edgeIndex) float64 {
 	if to := b.edges[e].to; !b.isUnranked(to) || b.draft.parents[to] == e {
 		return infinity
 	}
-	return (b.primaryPrice[e]+b.delayWeight*b.edges[e].delayMs)/2 + b.weighSharedRisk(e, b.draft.parents[b.edges[e].to])
+	return (b.primaryPrice[e]+b.weighDelay(e))/2 + b.weighSharedRisk(e, b.draft.parents[b.edges[e].to])
 }
 
 func (b *blockBuilder) updateEntryEdges(ranked vertex) {

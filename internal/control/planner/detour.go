@@ -19,6 +19,7 @@ func (n *network) keepsStream(s *solution, v, bypassed vertex) bool {
 func (ev *evaluator) chargeDetour(s *solution, v vertex, order relayOrder) bool {
 	protected := s.primary.parents[v]
 	s.failoverMs[v] = s.failoverMs[ev.edges[protected].from]
+	s.leadMs[v] = s.leadMs[ev.edges[protected].from]
 	if ev.hasRisks {
 		ev.loadDetourRisks(s, v)
 	}
@@ -68,7 +69,7 @@ func (ev *evaluator) completeDetour(s *solution, v vertex, order relayOrder) boo
 		if fixed := s.backup.parents[edge.to]; edge.from == bypassed || (fixed != e && (fixed != noEdge || !ev.allowsNewBackup(s, e, order))) {
 			return infinity
 		}
-		return max(0, ev.getSparePrice(e, protected)-s.backupUses[edge.to].price) + ev.delayWeight*edge.delayMs + ev.weighSharedRisk(e, protected)
+		return max(0, ev.getSparePrice(e, protected)-s.backupUses[edge.to].price) + ev.weighDelay(e) + ev.weighSharedRisk(e, protected)
 	}
 	origin := ev.search.searchUpstream(v, computeWeight, func(u vertex) bool { return u != v && ev.isOrigin(s, u, bypassed) })
 	if origin != noVertex {

@@ -139,7 +139,7 @@ func (ed *editor) connectBackup(e edgeIndex) bool {
 			price = ed.getSparePrice(upstream, protected) + ed.weighSharedRisk(upstream, protected)
 		}
 		price += ed.weighSharedRisk(upstream, ed.trial.primary.parents[ed.edges[upstream].to])
-		return price + ed.delayWeight*ed.edges[upstream].delayMs
+		return price + ed.weighDelay(upstream)
 	})
 }
 

@@ -89,7 +89,7 @@ func (ev *evaluator) chargePrimaryTree(s *solution) {
 		}
 		chargeEdge(e)
 		receiver := ev.edges[e].to
-		ev.chargeDelayExcess(s, receiver, stretchWeight*(s.pathDelayMs[receiver]-ev.shortestDelayMs[receiver]-preferredStretchMs))
+		ev.chargeDelayExcess(s, receiver, stretchWeight*(s.pathDelayMs[receiver]-ev.shortestDelayMs[receiver]-preferredStretchMs), &s.maxExcessMs)
 		if s.chargeExcess(s.pathDelayMs[receiver], ev.maxPathDelayMs[receiver]) {
 			s.exceedsDelay = true
 			s.vertexCost[receiver] += timingPenalty
@@ -116,6 +116,7 @@ func (s *score) chargeExcess(delayMs, limitMs float64) bool {
 
 func (ev *evaluator) chargeDetours(s *solution, order relayOrder, costLimit float64) bool {
 	clear(s.backupUses)
+	clear(s.leadMs)
 	for _, relay := range s.primary.relays {
 		if s.computeCost() >= costLimit || !ev.chargeDetour(s, relay, order) {
 			return false

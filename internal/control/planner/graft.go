@@ -85,7 +85,7 @@ func (ed *editor) connectReceiver(pair accessPair, first side, weightNoise noise
 			case pathSide == primarySide:
 				return ed.computeTreeWeight(e)*weightNoise.getFactor(e) + risk
 			default:
-				return (ed.getSparePrice(e, pair[primarySide])+ed.delayWeight*edge.delayMs)*weightNoise.getFactor(e) + risk
+				return (ed.getSparePrice(e, pair[primarySide])+ed.weighDelay(e))*weightNoise.getFactor(e) + risk
 			}
 		}
 		e := pair[pathSide]

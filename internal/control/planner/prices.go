@@ -47,6 +47,8 @@ type pricer struct {
 	backupOnlyPrice float64
 	// delayWeight is an extra weight for each ms, which biases path searches but is no part of the cost.
 	delayWeight float64
+	// searchHopMs is the delay that delayWeight counts for a hop, beside its link's.
+	searchHopMs float64
 
 	// These are indexed by edge.
 	loads        []edgeLoad
@@ -117,7 +119,7 @@ func (p *pricer) computePenalty(freeBps float64) float64 {
 
 // computeTreeWeight returns the weight of e in searches for primary paths.
 func (p *pricer) computeTreeWeight(e edgeIndex) float64 {
-	return p.primaryPrice[e] + p.lookahead[e] + p.primaryRiskWeights[e] + p.getBackupOnlyPrice(e) + p.delayWeight*p.edges[e].delayMs
+	return p.primaryPrice[e] + p.lookahead[e] + p.primaryRiskWeights[e] + p.getBackupOnlyPrice(e) + p.weighDelay(e)
 }
 
 // getSparePrice returns the price of backup as part of the detour around the primary edge protected.

@@ -102,6 +102,8 @@ type solution struct {
 	pathDelayMs []float64
 	// failoverMs is the most that a failover on a vertex's primary path adds to its latency.
 	failoverMs []float64
+	// leadMs is the most by which standby feeds can bring the stream to a vertex earlier than its primary path.
+	leadMs []float64
 	// vertexCost is the price of a vertex's primary edge and its whole detour, with the
 	// penalties for their delays. The searches use it to select what to change.
 	vertexCost []float64
@@ -147,8 +149,9 @@ type score struct {
 	price float64
 	// detourPenalty is charged for the paths and detours that exceed their preferred delays.
 	detourPenalty float64
-	// maxExcessMs is the most by which one of them does.
-	maxExcessMs float64
+	// maxExcessMs is the most by which a gap or a path does, and maxRecoveryExcessMs a recovery time. They are
+	// charged apart, so that a recovery time that the network cannot reach does not excuse a longer gap.
+	maxExcessMs, maxRecoveryExcessMs float64
 	// exceedsDelay is set if a receiver's primary path is too long.
 	exceedsDelay bool
 	// exceedsGap is set if the solution violates I2.
@@ -177,6 +180,7 @@ func (s *solution) reset(n *network) {
 	s.detourHops = resetSlice(s.detourHops, len(n.nodes), 0)
 	s.pathDelayMs = resetSlice(s.pathDelayMs, len(n.nodes), 0)
 	s.failoverMs = resetSlice(s.failoverMs, len(n.nodes), 0)
+	s.leadMs = resetSlice(s.leadMs, len(n.nodes), 0)
 	s.vertexCost = resetSlice(s.vertexCost, len(n.nodes), 0)
 	s.lostRisks.reset(len(n.nodes), n.graph)
 	s.backupUses = resetSlice(s.backupUses, len(n.nodes), backupUse{})

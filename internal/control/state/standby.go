@@ -1,7 +1,6 @@
 package state
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -49,8 +48,8 @@ func newStandbyRanks(graph *topology.Graph, p *plan.Plan) standbyRanks {
 // computeStandbyRanks returns the ranks by node index.
 func computeStandbyRanks(graph *topology.Graph, p *plan.Plan) []uint8 {
 	ranks := make([]uint8, graph.NodeCount())
-	for node, roundTrip := range p.ComputeStandbyFeeds(graph) {
-		ranks[node] = uint8(min(1+roundTrip.Milliseconds(), math.MaxUint8))
+	for node, worth := range p.ComputeStandbyFeeds(graph) {
+		ranks[node] = plan.ComputeFeedRank(worth)
 	}
 	return ranks
 }
