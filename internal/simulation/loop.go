@@ -92,7 +92,7 @@ func (n *node) runStep() {
 	}
 	loop.deadline = n.convertToNetworkTime(min(n.engine.Step(now, n), gatewayDeadline, agentDeadline))
 	interval := n.engine.SelectBatchInterval(n.getBatchInterval())
-	loop.nextAt = n.convertToNetworkTime(min(now.Truncate(interval).Add(interval), n.engine.GetPacingDeadline()))
+	loop.nextAt = n.convertToNetworkTime(min(now.Truncate(interval).Add(interval), n.engine.GetUrgentDeadline()))
 	if !loop.isDrained || loop.isWoken {
 		loop.deadline = n.network.now
 	}

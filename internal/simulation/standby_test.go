@@ -134,26 +134,28 @@ func TestAFeedThatIsNotSentCountsAsPlanned(t *testing.T) {
 	}
 }
 
-func TestFeedsYieldOnAContendedHostAndReturn(t *testing.T) {
+func TestMinorFeedsYieldOnAContendedHostAndReturn(t *testing.T) {
 	t.Parallel()
-	network := startTwoPaths(t, api.StreamSpec{RateMbps: 1}, 40)
-	relay := network.getNode("b2")
-	checkFeeds := func(phase string, expectedCount int) {
-		t.Helper()
-		if _, flowingCount := relay.countFeeds(); flowingCount != expectedCount {
-			t.Errorf("%s, %d feeds flow, expected %d", phase, flowingCount, expectedCount)
+	// The detour over b1:b2 has a round trip of 28 or 104 ms on busy hosts.
+	for delayMs, contendedCount := range map[float64]int{2: 0, 40: 1} {
+		network := startTwoPaths(t, api.StreamSpec{RateMbps: 1}, delayMs)
+		checkFeeds := func(phase string, expectedCount int) {
+			t.Helper()
+			if _, flowingCount := network.getNode("b2").countFeeds(); flowingCount != expectedCount {
+				t.Errorf("with a delay of %v ms, %s, %d feeds flow, expected %d", delayMs, phase, flowingCount, expectedCount)
+			}
 		}
+		network.Run(feedYieldTime)
+		checkFeeds("before the contention", 1)
+		for _, shard := range network.getNode("b1").shards.all {
+			shard.engine.YieldMinorFeeds()
+		}
+		network.Run(2 * time.Second)
+		checkFeeds("2 s after the contention", contendedCount)
+		network.Run(10 * time.Second)
+		checkFeeds("12 s after the contention", 1)
+		checkPromises(t, network)
 	}
-	network.Run(feedYieldTime)
-	checkFeeds("before the contention", 1)
-	for _, shard := range network.getNode("b1").shards.all {
-		shard.engine.YieldFeeds()
-	}
-	network.Run(2 * time.Second)
-	checkFeeds("2 s after the contention", 0)
-	network.Run(10 * time.Second)
-	checkFeeds("12 s after the contention", 1)
-	checkPromises(t, network)
 }
 
 // The source keeps seconds of the stream, and the logs of the relays on a feed that has stopped end that far back.

@@ -89,7 +89,7 @@ type Engine struct {
 	// dueAt is the deadline of the next Step, or the end of the longest batch if that is later.
 	dueAt           monotime.Time
 	sentAt          monotime.Time
-	pacingDeadline  monotime.Time
+	urgentDeadline  monotime.Time
 	poolTrimmedAt   monotime.Time
 	subscribeSerial uint64
 	branchRevision  uint64
@@ -199,6 +199,7 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 	pause, deadline := e.GetPause(now), getNextIdleTick(now)
 	e.updateLoad(now, pause)
 	e.updateNode(now, pause)
+	e.urgentDeadline = monotime.Never
 	for _, peer := range e.peers {
 		if peer.session == nil {
 			continue
@@ -209,9 +210,10 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 		if pause > 0 {
 			peer.session.DiscountStall(now, pause)
 		}
-		deadline = min(deadline, peer.session.UpdateHealth(now))
+		e.urgentDeadline = min(e.urgentDeadline, peer.session.UpdateHealth(now))
 		peer.followDrops()
 	}
+	deadline = min(deadline, e.urgentDeadline)
 	for len(e.timers) > 0 && e.timers[0].deadline <= now {
 		stream := e.timers[0]
 		stream.deadline = max(stream.update(now), now+1)
@@ -221,10 +223,10 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 	e.stepSessions(now)
 	e.config.ForEachPeer(len(e.peers), e.schedule)
 	e.config.ForEachPeer(len(e.peers), e.transmit)
-	e.pacingDeadline = e.getHandoverDeadline(now)
+	e.urgentDeadline = min(e.urgentDeadline, e.getHandoverDeadline(now))
 	for _, peer := range e.peers {
 		if deadline = min(deadline, peer.transmitAt); peer.session != nil {
-			e.pacingDeadline = min(e.pacingDeadline, peer.scheduler.GetPacingDeadline())
+			e.urgentDeadline = min(e.urgentDeadline, peer.scheduler.GetPacingDeadline())
 		}
 	}
 	if now.Sub(e.poolTrimmedAt) >= poolTrimInterval {
@@ -246,8 +248,9 @@ func (e *Engine) RecordSendTime(sentAt monotime.Time) {
 	e.confirmSends(sentAt)
 }
 
-// GetPacingDeadline returns the time until which a caller may put off the next Step, for a larger batch, without costing a link capacity or a packet a further batch interval.
-func (e *Engine) GetPacingDeadline() monotime.Time { return e.pacingDeadline }
+// GetUrgentDeadline returns the time until which a caller may put off the next Step for a larger
+// batch. A later Step would cost a link capacity or a packet a further interval, or delay the detection of a failure.
+func (e *Engine) GetUrgentDeadline() monotime.Time { return e.urgentDeadline }
 
 func (e *Engine) emitEvent(event Event) {
 	if e.config.OnEvent != nil {

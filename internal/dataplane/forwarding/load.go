@@ -49,7 +49,8 @@ type loadMonitor struct {
 	overloadTimeLeft time.Duration
 	// hasInputBacklog is set by RecordInputBacklog until the next Step.
 	hasInputBacklog bool
-	feedsRestoredAt monotime.Time
+	// feedsRestoredAt is when the last standby feed returns after a lag, and minorFeedsRestoredAt after YieldMinorFeeds.
+	feedsRestoredAt, minorFeedsRestoredAt monotime.Time
 	advertised      wire.Load
 }
 
@@ -79,9 +80,15 @@ func (e *Engine) SelectBatchInterval(normal time.Duration) time.Duration {
 // HasLatencyLimit reports whether the node has a stream with max_latency_ms.
 func (e *Engine) HasLatencyLimit() bool { return e.maxLatencyStreamCount.Load() > 0 }
 
-// YieldFeeds stops all standby feeds on the node's links. They return within feedRestoreTime of the latest call.
-// Feeds that yield only to lag would fill a shared host, and leave no CPU time for a failover.
-func (e *Engine) YieldFeeds() { e.load.feedsRestoredAt = e.steppedAt.Add(feedRestoreTime) }
+// YieldMinorFeeds stops the standby feeds on the node's links that are worth at most plan.MaxBusyPullTime. They return within
+// feedRestoreTime of the latest call. If all feeds yielded only to lag, they would fill a shared host and leave no CPU time for a failover.
+func (e *Engine) YieldMinorFeeds() { e.load.minorFeedsRestoredAt = e.steppedAt.Add(feedRestoreTime) }
+
+// computeYieldedRank returns the highest rank that still yields, when those up to maxRank return until restoredAt.
+func computeYieldedRank(now, restoredAt monotime.Time, maxRank uint8) uint8 {
+	timeLeft := max(0, restoredAt.Sub(now))
+	return uint8((time.Duration(maxRank)*timeLeft + feedRestoreTime - 1) / feedRestoreTime)
+}
 
 // GetLag returns the age of the oldest work that the node had not done at the latest Step.
 func (e *Engine) GetLag() time.Duration { return e.load.lag }
@@ -112,16 +119,19 @@ func (e *Engine) updateLoad(now monotime.Time, pause time.Duration) {
 		e.counters.OverloadTime += elapsed
 	}
 	m.hasOverloadedLink = slices.ContainsFunc(e.peers, func(p *peer) bool { return p.isOverloaded && p.session != nil })
-	if m.meanLag >= feedLag {
-		e.YieldFeeds()
+	// On a contended host, a neighbour's overload is a sign of the same shortage.
+	if m.meanLag >= feedLag || (m.hasOverloadedLink && now < m.minorFeedsRestoredAt) {
+		m.feedsRestoredAt = now.Add(feedRestoreTime)
 	}
 	e.updateDeferral(now, pause)
 	m.hasInputBacklog = false
 	m.isShortageShared = e.deferral.minPrecedence == 0 && e.areNeighborsContended()
-	yieldTime := max(0, m.feedsRestoredAt.Sub(now))
 	m.advertised = wire.Load{
-		YieldedFeedRank: uint8((math.MaxUint8*yieldTime + feedRestoreTime - 1) / feedRestoreTime),
-		MinPrecedence:   e.deferral.minPrecedence,
+		YieldedFeedRank: max(
+			computeYieldedRank(now, m.feedsRestoredAt, math.MaxUint8),
+			computeYieldedRank(now, m.minorFeedsRestoredAt, plan.ComputeFeedRank(plan.MaxBusyPullTime)),
+		),
+		MinPrecedence: e.deferral.minPrecedence,
 	}
 	if m.meanLag >= advertisedLag {
 		m.advertised.LagMs = uint16(m.meanLag.Milliseconds())

@@ -39,7 +39,7 @@ func (n *Node) Run(ctx context.Context) error {
 // waitForWork sleeps until the moderator allows an iteration or a link needs one, and then until
 // there is an event or deadline has come. It returns the latest time at which it should have returned.
 func (n *Node) waitForWork(deadline monotime.Time) (monotime.Time, error) {
-	nextAt := min(n.moderator.nextAt, n.engine.GetPacingDeadline())
+	nextAt := min(n.moderator.nextAt, n.engine.GetUrgentDeadline())
 	if nextAt > monotime.Now() {
 		if err := n.poller.Sleep(nextAt); err != nil {
 			return nextAt, err

@@ -27,7 +27,7 @@ func (n *Node) recordIteration(startedAt monotime.Time, duration time.Duration) 
 	n.moderator.hasLongBatches = n.gateway != nil && !n.gateway.HasPartner() && !n.engine.HasLatencyLimit() && n.engine.GetMeanLag() >= longBatchLag
 	n.moderator.recordIteration(startedAt, duration, n.engine.SelectBatchInterval(n.moderator.computeInterval()))
 	if n.moderator.isHostContended() {
-		n.engine.YieldFeeds()
+		n.engine.YieldMinorFeeds()
 	}
 }
 
