@@ -34,6 +34,9 @@ type eventLoop struct {
 	// start of the next iteration, and deadline its start without a further event.
 	readAt, nextAt, deadline monotime.Time
 	isDrained                bool
+	// wokenAt is the start of the current iteration.
+	wokenAt    monotime.Time
+	contention realnode.ContentionMonitor
 	// isWoken is set if another shard has woken the loop since its latest Step began.
 	isWoken bool
 }
@@ -58,7 +61,9 @@ func (n *node) runLoop() {
 		switch loop.cost = 0; loop.phase {
 		case phaseWake:
 			loop.phase, loop.cost = phaseRead, wakeUpCost
+			loop.wokenAt = n.network.now
 		case phaseRead:
+			loop.contention.RecordWakeLatency(max(0, n.network.now.Sub(loop.wokenAt)-wakeUpCost))
 			loop.phase, loop.isDrained = phaseStep, n.readSocket()
 		case phaseStep:
 			loop.phase = phaseSend
@@ -109,6 +114,10 @@ func (n *node) runStep() {
 func (n *node) finishIteration() {
 	n.flushSocket()
 	n.engine.RecordSendTime(n.readClock())
+	n.loop.contention.RecordIterationTime(n.network.now.Sub(n.loop.readAt))
+	if n.loop.contention.IsHostContended(n.gateway != nil) {
+		n.engine.YieldMinorFeeds()
+	}
 	n.shards.all[0].checkQueues()
 	n.loop.phase, n.loop.deadline = phaseWake, min(n.loop.deadline, n.getNextArrival())
 	n.network.setTimer(n.timer, max(n.loop.deadline, n.loop.nextAt))

@@ -44,12 +44,12 @@ func (n *Node) waitForWork(deadline monotime.Time) (monotime.Time, error) {
 		if err := n.poller.Sleep(nextAt); err != nil {
 			return nextAt, err
 		}
-		n.moderator.recordWakeLatency(monotime.Now().Sub(nextAt))
+		n.moderator.RecordWakeLatency(monotime.Now().Sub(nextAt))
 	}
 	calledAt := monotime.Now()
 	err := n.poller.Wait(deadline)
 	if now := monotime.Now(); calledAt < deadline && deadline <= now {
-		n.moderator.recordWakeLatency(now.Sub(deadline))
+		n.moderator.RecordWakeLatency(now.Sub(deadline))
 	}
 	return max(nextAt, deadline), err
 }

@@ -19,13 +19,6 @@ const (
 	// do, because a path has only two, and each hop of a detour waits for a relay's batch twice.
 	longBatchLag = time.Millisecond
 
-	// The host is contended if an iteration takes contendedLoadPercent of that limit, and the
-	// wait for a core contendedWaitPercent. A lightly loaded node would have little to save.
-	contendedLoadPercent = 10
-	contendedWaitPercent = 20
-
-	// Both times are averages over about smoothingCount samples.
-	smoothingCount = 64
 	// minInterval is about the cost of a wake-up.
 	minInterval = 20 * time.Microsecond
 )
@@ -34,48 +27,40 @@ const (
 // interrupts. A loop that runs less than once in each batch interval handles every event at once.
 // Above that rate, events wait for the end of the interval, and share one wake-up and its system calls.
 type moderator struct {
-	// period is Options.Period, and maxInterval the limit for the node's role.
-	period, maxInterval time.Duration
+	ContentionMonitor
+	// period is Options.Period.
+	period    time.Duration
+	isGateway bool
 
-	// hasLongBatches doubles maxInterval.
+	// hasLongBatches doubles the longest interval.
 	hasLongBatches bool
 
-	iterationTime, wakeLatency time.Duration
 	// nextAt is the earliest start of the next iteration.
 	nextAt monotime.Time
 }
 
 func newModerator(period time.Duration, isGateway bool) moderator {
+	return moderator{period: period, isGateway: isGateway}
+}
+
+func getMaxInterval(isGateway bool) time.Duration {
 	if isGateway {
-		return moderator{period: period, maxInterval: maxGatewayInterval}
+		return maxGatewayInterval
 	}
-	return moderator{period: period, maxInterval: maxRelayInterval}
+	return maxRelayInterval
 }
-
-// updateAverage limits the sample, so that one stall does not lengthen many batches.
-func updateAverage(average *time.Duration, sample time.Duration) {
-	*average += (min(sample, maxRelayInterval) - *average) / smoothingCount
-}
-
-// recordWakeLatency takes the time from the expiration of the loop's timer until the loop ran.
-func (m *moderator) recordWakeLatency(latency time.Duration) { updateAverage(&m.wakeLatency, latency) }
 
 // recordIteration moves nextAt by interval. A loop that has been idle has credit for two further iterations.
 func (m *moderator) recordIteration(startedAt monotime.Time, duration, interval time.Duration) {
-	updateAverage(&m.iterationTime, duration)
+	m.RecordIterationTime(duration)
 	nextAt := min(max(m.nextAt.Add(interval), startedAt.Add(-interval)), startedAt.Add(interval))
 	// Intervals end at their multiples on the host's clock, so the nodes of one host share timer interrupts.
 	m.nextAt = nextAt.Add(-nextAt.ConvertToHostClock() % interval)
 }
 
-// isHostContended reports whether a busy loop waits for a core. That precedes any lag, because the loop still keeps up.
-func (m *moderator) isHostContended() bool {
-	return 100*m.iterationTime >= contendedLoadPercent*m.maxInterval && 100*m.wakeLatency >= contendedWaitPercent*m.maxInterval
-}
-
 // computeInterval returns the batch interval, rounded down to period times a power of two.
 func (m *moderator) computeInterval() time.Duration {
-	maxInterval := m.maxInterval
+	maxInterval := getMaxInterval(m.isGateway)
 	if m.hasLongBatches {
 		maxInterval *= 2
 	}

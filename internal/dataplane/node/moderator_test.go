@@ -24,7 +24,7 @@ func TestModeratorBatchesByLoad(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			limiter, now := newModerator(DefaultRelayPeriod, test.isGateway), monotime.Now()
 			for index := range 20 * smoothingCount {
-				limiter.recordWakeLatency(test.wakeLatency)
+				limiter.RecordWakeLatency(test.wakeLatency)
 				limiter.recordIteration(now, test.iterationTime, limiter.computeInterval())
 				spacing := max(test.eventSpacing, limiter.nextAt.Sub(now))
 				if now = now.Add(spacing); index > 10*smoothingCount && spacing != test.expectedSpacing {
@@ -59,11 +59,11 @@ func TestHostIsContendedOnlyIfABusyLoopWaitsForACore(t *testing.T) {
 	} {
 		limiter := newModerator(DefaultRelayPeriod, false)
 		for range test.iterationCount {
-			limiter.recordWakeLatency(test.wakeLatency)
+			limiter.RecordWakeLatency(test.wakeLatency)
 			limiter.recordIteration(monotime.Now(), test.iterationTime, limiter.computeInterval())
 		}
-		if isContended := limiter.isHostContended(); isContended != test.isExpected {
-			t.Errorf("%s: isHostContended is %t, expected %t", name, isContended, test.isExpected)
+		if isContended := limiter.IsHostContended(false); isContended != test.isExpected {
+			t.Errorf("%s: IsHostContended is %t, expected %t", name, isContended, test.isExpected)
 		}
 	}
 }

@@ -26,7 +26,7 @@ func (n *Node) recordIteration(startedAt monotime.Time, duration time.Duration) 
 	n.counters.BusyTime += duration
 	n.moderator.hasLongBatches = n.gateway != nil && !n.gateway.HasPartner() && !n.engine.HasLatencyLimit() && n.engine.GetMeanLag() >= longBatchLag
 	n.moderator.recordIteration(startedAt, duration, n.engine.SelectBatchInterval(n.moderator.computeInterval()))
-	if n.moderator.isHostContended() {
+	if n.moderator.IsHostContended(n.moderator.isGateway) {
 		n.engine.YieldMinorFeeds()
 	}
 }
