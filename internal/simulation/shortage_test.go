@@ -11,7 +11,6 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 var (
@@ -200,9 +199,7 @@ func TestPrioritiesUnderASevereOverloadOfOneNode(t *testing.T) {
 	for seed, minKeptCount := range map[uint64]int{153: 3, 181: 1, 228: 6} {
 		for _, lacksPrivileges := range []bool{false, true} {
 			keptCounts, err := runPrioritySchedule(t, seed, lacksPrivileges)
-			if seed == 153 && lacksPrivileges {
-				knownbug.ExpectFailure(t, "deferral", err)
-			} else if err != nil {
+			if err != nil {
 				t.Errorf("seed %d: %v", seed, err)
 			}
 			if keptCounts[middlePriority] < minKeptCount {
