@@ -176,7 +176,7 @@ func (t *timedTrees) includeRemoteTiming(timing *Timing, payloadBps int64) {
 	other := t.RemoteBackup.ComputeTiming(t.graph, payloadBps)
 	timing.MaxPathDelay, timing.MaxLatency = max(timing.MaxPathDelay, other.MaxPathDelay), max(timing.MaxLatency, other.MaxLatency)
 	timing.MaxDetourDelay, timing.MaxDelayIncrease = max(timing.MaxDetourDelay, other.MaxDetourDelay), max(timing.MaxDelayIncrease, other.MaxDelayIncrease)
-	timing.ExpectedGap, timing.LateFailures = max(timing.ExpectedGap, other.ExpectedGap), append(timing.LateFailures, other.LateFailures...)
+	timing.LateFailures = append(timing.LateFailures, other.LateFailures...)
 	timing.PredictedGap = max(timing.PredictedGap, other.PredictedGap)
 }
 

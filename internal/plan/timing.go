@@ -40,8 +40,6 @@ type Timing struct {
 	PredictedGap time.Duration
 	// TakeoverGap is the predicted gap when the gateway that originates the stream fails, or zero if no other takes over.
 	TakeoverGap time.Duration
-	// ExpectedGap is the longest gap from a kill, pause or cut while the standby feeds flow and the hosts are quiet.
-	ExpectedGap time.Duration
 	// MaxLatency is the longest that a packet takes to a receiver through a kill, pause or cut, without standby feeds.
 	MaxLatency time.Duration
 	// LateFailures holds the failures that start a detour whose predicted gap exceeds MaxGap. It may repeat one.
@@ -76,7 +74,6 @@ func (p *Plan) ComputeTiming(graph *topology.Graph, payloadBps int64) Timing {
 	if !p.Hitless {
 		timing.PredictedGap = max(timing.PredictedGap, DetectionTime+ComputeGapOverhead(payloadBps))
 	}
-	timing.ExpectedGap = t.computeExpectedSwitchover() + ComputePacketSpacing(payloadBps)
 	timing.MaxLatency = t.computeMaxLatency()
 	t.includeRemoteTiming(&timing, payloadBps)
 	t.includeTakeover(&timing, payloadBps)
@@ -101,6 +98,17 @@ func (d *Detour) getTransitTime() time.Duration { return d.Delay + time.Duration
 // ComputeBusyRoundTrip returns how long the detour takes to start without a standby feed, on busy hosts.
 func (d *Detour) ComputeBusyRoundTrip() time.Duration {
 	return 2 * (d.Delay + time.Duration(len(d.Arcs))*BusyHopTime)
+}
+
+// ComputeExpectedGap returns the longest gap from a kill, pause or cut while the standby feeds flow and the hosts are quiet.
+func (p *Plan) ComputeExpectedGap(graph *topology.Graph, payloadBps int64) time.Duration {
+	t := p.expandTimedTrees(graph)
+	t.detours = t.traceDetourPaths()
+	gap := t.computeExpectedSwitchover() + ComputePacketSpacing(payloadBps)
+	if p.RemoteBackup != nil {
+		return max(gap, p.RemoteBackup.ComputeExpectedGap(graph, payloadBps))
+	}
+	return gap
 }
 
 func (t *timedTrees) computeExpectedSwitchover() (longest time.Duration) {

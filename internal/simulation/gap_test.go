@@ -32,7 +32,7 @@ func startWorstStreams(t *testing.T, topologyFile, workloadFile []byte, senderCo
 	}
 	gaps := map[*state.Stream]time.Duration{}
 	for _, stream := range network.State().ListStreams() {
-		gaps[stream] = stream.Base().Plan.ComputeTiming(network.graph, stream.Base().RateBps).ExpectedGap
+		gaps[stream] = stream.Base().Plan.ComputeExpectedGap(network.graph, stream.Base().RateBps)
 	}
 	streams := slices.SortedStableFunc(slices.Values(network.State().ListStreams()), func(a, b *state.Stream) int { return cmp.Compare(gaps[b], gaps[a]) })
 	for index, stream := range streams {

@@ -29,13 +29,20 @@ type Distribution struct {
 	Max    float64 `json:"max"`
 }
 
+type streamTiming struct {
+	plan.Timing
+	expectedGap time.Duration
+}
+
 // summarizeDelays returns nil if there is no stream.
 func summarizeDelays(final *state.State) *Delays {
-	var timings []plan.Timing
+	var timings []streamTiming
 	var primaryBps, standbyBps int64
 	for _, stream := range final.ListStreams() {
 		base := stream.Base()
-		timings = append(timings, base.Plan.ComputeTiming(final.Graph(), base.RateBps))
+		timings = append(timings, streamTiming{
+			base.Plan.ComputeTiming(final.Graph(), base.RateBps), base.Plan.ComputeExpectedGap(final.Graph(), base.RateBps),
+		})
 		standbyBps += base.RateBps * int64(len(base.Plan.ComputeStandbyFeeds(final.Graph())))
 		for _, reservation := range plan.ComputeReservations(final.Graph(), plan.Generation{Plan: base.Plan, ReservedBps: base.RateBps}) {
 			primaryBps += reservation.PrimaryBps
@@ -44,7 +51,7 @@ func summarizeDelays(final *state.State) *Delays {
 	if len(timings) == 0 {
 		return nil
 	}
-	summarize := func(getValue func(plan.Timing) time.Duration) Distribution {
+	summarize := func(getValue func(streamTiming) time.Duration) Distribution {
 		valuesMs := make([]float64, len(timings))
 		for offset, timing := range timings {
 			valuesMs[offset] = float64(getValue(timing).Microseconds()) / 1000
@@ -53,11 +60,11 @@ func summarizeDelays(final *state.State) *Delays {
 		return Distribution{Median: valuesMs[len(valuesMs)/2], P99: valuesMs[len(valuesMs)*99/100], Max: valuesMs[len(valuesMs)-1]}
 	}
 	return &Delays{
-		PathMs:                 summarize(func(t plan.Timing) time.Duration { return t.MaxPathDelay }),
-		AddedByDetourMs:        summarize(func(t plan.Timing) time.Duration { return t.MaxDelayIncrease }),
-		DetourMs:               summarize(func(t plan.Timing) time.Duration { return t.MaxDetourDelay }),
-		ExpectedGapMs:          summarize(func(t plan.Timing) time.Duration { return t.ExpectedGap }),
-		PredictedGapMs:         summarize(func(t plan.Timing) time.Duration { return t.PredictedGap }),
+		PathMs:                 summarize(func(t streamTiming) time.Duration { return t.MaxPathDelay }),
+		AddedByDetourMs:        summarize(func(t streamTiming) time.Duration { return t.MaxDelayIncrease }),
+		DetourMs:               summarize(func(t streamTiming) time.Duration { return t.MaxDetourDelay }),
+		ExpectedGapMs:          summarize(func(t streamTiming) time.Duration { return t.expectedGap }),
+		PredictedGapMs:         summarize(func(t streamTiming) time.Duration { return t.PredictedGap }),
 		StandbyTrafficFraction: float64(standbyBps) / float64(max(primaryBps, 1)),
 	}
 }

@@ -43,8 +43,7 @@ func admitAll(t testing.TB, graph *topology.Graph, requests []Request) (longestD
 	for _, request := range requests {
 		p := requirePlan(t, l, request, Options{})
 		l.Add(computeReservations(graph, p, request.PayloadBps))
-		timing := p.ComputeTiming(graph, request.PayloadBps)
-		longestGap = max(longestGap, timing.ExpectedGap)
+		longestGap = max(longestGap, p.ComputeExpectedGap(graph, request.PayloadBps))
 		for _, detour := range p.ListDetours(graph) {
 			longestDetour = max(longestDetour, detour.ComputeBusyRoundTrip())
 		}

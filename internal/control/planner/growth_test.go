@@ -58,7 +58,7 @@ func BenchmarkGrowth(b *testing.B) {
 					continue
 				}
 				l.Add(computeReservations(graph, p, group[index].PayloadBps))
-				totalGap += p.ComputeTiming(graph, group[index].PayloadBps).ExpectedGap
+				totalGap += p.ComputeExpectedGap(graph, group[index].PayloadBps)
 			}
 		}
 		b.ReportMetric(convertToMs(planningTime)/float64(len(requests)), "cpu-ms/request")
