@@ -51,7 +51,7 @@ type loadMonitor struct {
 	hasInputBacklog bool
 	// feedsRestoredAt is when the last standby feed returns after a lag, and minorFeedsRestoredAt after YieldMinorFeeds.
 	feedsRestoredAt, minorFeedsRestoredAt monotime.Time
-	advertised      wire.Load
+	advertised                            wire.Load
 }
 
 func (m *loadMonitor) isOverloaded() bool { return m.overloadTimeLeft > 0 }
