@@ -14,6 +14,7 @@ import (
 	srt "github.com/datarhei/gosrt"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/client"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/test/harness"
@@ -141,4 +142,50 @@ func TestTakeAndReturnOnFullLinks(t *testing.T) {
 	cluster.RunCommand("stream", "update", "news", "--take-outputs", "--end", "+4s")
 	cluster.ApplyFault("kill", "managers")
 	expectRuns("PNPNP")
+}
+
+func TestTakenSiteIsMonitoredUnderItsTaker(t *testing.T) {
+	cluster := harness.StartCluster(t, strings.Replace(pairTopology, "links:\n", `  - {id: west}
+links:
+  - {a: west, b: r3, capacity_mbps: 100, delay_ms: 1}
+  - {a: west, b: r4, capacity_mbps: 100, delay_ms: 1}
+`, 1))
+	socket := must.Get(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	decoder := startTaggedDecoder(t, socket)
+	spec := api.StreamSpec{Source: "studio-a", Receivers: []string{"west"}, RateMbps: 2, LatencyMs: new(300.0), Input: startTaggedEncoder(t, 'G')}
+	cluster.CreateStream("game", spec)
+	spec.Receivers = []string{"east"}
+	spec.Input = startTaggedEncoder(t, 'N')
+	spec.Outputs = map[string]api.URLList{"east": {"udp://" + socket.LocalAddr().String()}}
+	cluster.CreateStream("network", spec)
+	decoder.expectRuns(t, "output", "N")
+	cluster.RunCommand("stream", "take", "game", "--receivers", "east")
+	decoder.expectRuns(t, "output", "NG")
+	cluster.RunCommand("stream", "release", "game")
+	decoder.expectRuns(t, "output", "NGN")
+	cluster.RunCommand("stream", "take", "game", "--receivers", "east")
+	decoder.expectRuns(t, "output", "NGNG")
+	listAlarms := func() []api.Alarm {
+		return slices.DeleteFunc(must.Get(cluster.Client.ListAlarms(t.Context())), func(alarm api.Alarm) bool { return alarm.Target == "west" })
+	}
+	if alarms := listAlarms(); len(alarms) > 0 {
+		t.Errorf("the alarms are %+v, expected none", alarms)
+	}
+	for _, id := range []string{"game", "network"} {
+		var report api.StreamHistory
+		harness.WaitUntil(t, "the history of "+id+" has east", func() bool {
+			report = must.Get(cluster.Client.GetStreamHistory(t.Context(), id, client.HistoryFilter{}))
+			return report.Receivers["east"].OnAirSeconds >= 2
+		})
+		if report.Receivers["east"].ErroredSeconds > 0 {
+			t.Errorf("the history of %s is %+v, expected no errored time", id, report)
+		}
+	}
+
+	must.Get(0, socket.Close())
+	harness.WaitUntil(t, "the taker has an alarm for the closed port", func() bool {
+		return slices.ContainsFunc(listAlarms(), func(alarm api.Alarm) bool {
+			return alarm.Stream == "game" && alarm.Target == "east" && alarm.Kind == api.AlarmOutputFailed
+		})
+	})
 }

@@ -58,6 +58,9 @@ func (b *streamBuilder) collectSchedules() map[string]*siteSchedule {
 				continue
 			}
 			schedule := getSchedule(node.Site)
+			if _, isOnDemand := slices.BinarySearch(v.OnDemandSites, node.Site); isOnDemand {
+				continue
+			}
 			if schedule.due = schedule.due.appendInterval(due); v.StartAt != 0 {
 				schedule.booked = schedule.booked.appendInterval(due)
 			}

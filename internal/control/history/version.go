@@ -35,6 +35,8 @@ type version struct {
 	SuspendedSites   []string `cbor:"13,keyasint,omitempty"`
 	// UnusedGateways holds the receiving gateways for which verdict.Gateway.IsUnused is set.
 	UnusedGateways []string `cbor:"14,keyasint,omitempty"`
+	// OnDemandSites holds the receivers that have the stream only during a take. They are due while they are on air.
+	OnDemandSites []string `cbor:"20,keyasint,omitempty"`
 }
 
 // hop is one node of a version.
@@ -112,6 +114,7 @@ func newVersionWithoutHops(graph *topology.Graph, stream *state.Stream) version 
 		ID: stream.ID, Number: stream.Number, Labels: stream.Spec.Labels,
 		Source: graph.NodeID(tree.Source), SourceSite: graph.Site(graph.NodeSite(tree.Source)).ID,
 		StartAt: convertToNanoseconds(stream.Spec.StartAt), EndAt: convertToNanoseconds(stream.GetEndAt()), SuspendedSites: stream.SuspendedReceivers,
+		OnDemandSites: stream.ListOnDemandSites(),
 	}
 	for _, receiver := range tree.ListReceivers(graph) {
 		if stream.HasOutputsOnlyAtPartner(graph, receiver) {
@@ -143,7 +146,7 @@ func newVersion(graph *topology.Graph, stream *state.Stream) version {
 			v.Hops[child].Parent, v.Hops[child].LinkID = parent, topology.GetExplicitID(graph.Link(node.PrimaryArc.Link()))
 		}
 	}
-	for _, siteID := range stream.Spec.Receivers {
+	for _, siteID := range stream.ListAllReceivers() {
 		if site, found := graph.FindSite(siteID); found && !slices.Contains(stream.SuspendedReceivers, siteID) {
 			for _, gateway := range graph.Gateways(site) {
 				index := findOrAddHop(gateway)

@@ -195,6 +195,7 @@ func (v View) judgeChangedSites(s *streamVerdict, cached *delivery) {
 			s.sites = append(s.sites, v.judgeSite(s, spec.Receivers[index]))
 		}
 	}
+	v.judgeTakenSites(s)
 	s.sourceVerdict = s.findSourceVerdict()
 }
 
@@ -227,15 +228,27 @@ func (v View) summarizeSites(s *streamVerdict) *delivery {
 		if isOnAir {
 			summary.onAirCount++
 		}
-		if site.IsErrored() {
-			if summary.erroredCounts == nil {
-				summary.erroredCounts = map[api.Cause]int{}
-			}
-			summary.erroredCounts[site.Cause]++
+		summary.countError(site)
+	}
+	for index := range judged { // These sites have the stream for a take, and are not in its counts of receivers.
+		site := &judged[index]
+		summary.gateways = append(summary.gateways, site.nodes...)
+		summary.countError(site)
+		if site.IsErrored() && !site.IsSourceFault {
+			summary.row.addCondition(s.describeReceiver(&site.receiverVerdict), site.id)
 		}
 	}
 	summary.failovers = v.describeFailovers(s.stream, summary.deliveringIDs)
 	return summary
+}
+
+func (d *delivery) countError(site *siteVerdict) {
+	if site.IsErrored() {
+		if d.erroredCounts == nil {
+			d.erroredCounts = map[api.Cause]int{}
+		}
+		d.erroredCounts[site.Cause]++
+	}
 }
 
 func (s *streamVerdict) isSteady(site *siteVerdict) bool {

@@ -54,7 +54,7 @@ func (s scopedView) listStreams() []*state.Stream {
 // narrowStream returns what the scope has of stream, and the view that may judge that.
 func (s scopedView) narrowStream(stream *state.Stream) (View, *state.Stream) {
 	narrowed := s.scope.NarrowStream(s.whole.State, stream)
-	if len(narrowed.Spec.Receivers) == len(stream.Spec.Receivers) {
+	if len(narrowed.Spec.Receivers) == len(stream.Spec.Receivers) && len(narrowed.TakenSites) == len(stream.TakenSites) {
 		return s.whole, narrowed
 	}
 	return s.narrowed, narrowed

@@ -75,7 +75,20 @@ func (v View) judgeSites(s *streamVerdict) {
 	for index, site := range s.stream.Spec.Receivers {
 		s.sites[index] = v.judgeSite(s, site)
 	}
+	v.judgeTakenSites(s)
 	s.sourceVerdict = s.findSourceVerdict()
+}
+
+// judgeTakenSites appends each on-demand site at which a gateway reports outputs for the stream. Only it knows when a take cuts.
+func (v View) judgeTakenSites(s *streamVerdict) {
+	hasOutputs := func(gateway topology.NodeIndex) bool {
+		return len(v.health.GetReceiver(gateway, s.stream.Number).Outputs) > 0
+	}
+	for _, id := range s.stream.ListOnDemandSites() {
+		if slices.ContainsFunc(v.State.Graph().FindGateways(id), hasOutputs) {
+			s.sites = append(s.sites, v.judgeSite(s, id))
+		}
+	}
 }
 
 func (v View) getSchedule(stream *state.Stream) verdict.Schedule {
