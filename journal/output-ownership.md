@@ -77,11 +77,6 @@ At 200 Mbit/s the output's gateway moves 0.58 to 0.61 Gbit/s for each core, agai
 Of 510 more samples in a profile, 240 are in the scheduler, 120 in stack growth and most others in more and smaller sends. Bursts of 1.2 ms need a wake-up each, which is the price of the even spacing.
 A worker that waits for the timer itself, and so keeps its stack, gave 0.52, 0.54 and 0.59 against 0.50, 0.58 and 0.57 in alternating runs. That is no gain, so it was dropped. At 20 Mbit/s both builds have 0.20 to 0.23.
 
-## A take between two times
-
-A take of a running stream is an interval with a `TakeRank` and a `Start`, which the source marks, and it cuts when its first marked message is due. A scheduled one needs two things more.
-The node must apply `Start` and `TakeRank` at their time, as it applies `StartAt`, and so must the source for `LatestStart`. The interval needs an end, as a second mark at which it is over. Neither touches the lease.
-
 ## Size
 
 Without tests, the packages `gateway`, `input`, `output`, `pipeline`, `schedule` and `driver` have 6,400 lines, against 5,700 in the one package of `dbaeebd`. The four deleted files had 506, and their replacement has about 280.
@@ -91,4 +86,5 @@ All the packages together have 14,700 against 12,800, because the workers and th
 
 Four of 10,000 combined schedules that had passed before failed with this design. In seeds 1128 and 2285, a gateway that had lost its disk waited for the timeout of a silent taker,
 so the displaced stream returned. In seed 976, a take cut at a message that the partner had claimed. These are fixed, although that take still skips 450 ms of the taker's start.
-Seed 9410 is open: a taker is deleted 40 ms after its gateway's restart, and its last message leaves between two of the stream that has returned.
+In seed 9410, a taker was deleted 40 ms after its gateway's restart. The end cancelled the cut that was due, so the displaced stream started, and the taker's last message then cut in.
+Such a taker now never cuts. Cutting at once would have silenced the output for the taker's latency, for the sake of one message.

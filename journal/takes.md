@@ -23,10 +23,50 @@ DESIGN proposed cut records that the source writes into the stream. A take diffe
 takes its sites, which is a common reason for a take. So the gateway switches: `tablesync` rewrites its table at the take's time, and the output pipeline
 sees a stream that gets another's URLs at a higher rank, as with `--take-outputs`.
 
-The gateway subscribes to the next stream first, and cancels the other at the first frame. The two overlap by one round trip of the access link. The reverse order
+Without a random-access point, the gateway subscribes to the next stream first, and cancels the other at the first frame. The two overlap by one round trip of the access link. The reverse order
 would turn a lost subscription into a pause, and the simulation's check of the guarantees allows the overlap for 100 ms.
+
+## A cut at a random-access point
+
+The gateway cannot see the next stream's pictures before it subscribes, the circuit cannot carry both while it waits, and relays cannot decrypt.
+
+| Option | Verdict |
+| --- | --- |
+| Switch at once, and drop messages until the point | A pause of up to one GOP, where 300 ms are allowed |
+| Receive both until the point | Needs the capacity that a take must not need |
+| Replay from the previous point in the relay's log | Up to one GOP of backlog, which the reservation's headroom of a sixth needs six GOPs to remove |
+| The source announces each point down both trees, and the gateway subscribes from there | Built. It costs one small frame for each GOP and arc, and nothing for another payload |
+
+The announcement goes to every child in the table, because the waiting gateway is not subscribed. A relay that an immediate take has just added knows nothing, so a query climbs to the first node that does.
+
+Starting at the point is half of the work. Where the leaving stream ended within a picture, ffmpeg reported a corrupt frame, and AAC errors for the truncated audio. So each PID of the
+leaving stream ends behind its last complete PES packet, which the playout buffer shows ahead of time, and each PID of the next stream starts at its next one.
+
+Wrong guesses:
+
+- That 25 ms between the change of the outputs and the first picture cover the new playout clock. It starts with the backlog of the subscription's round trip and then moves earlier, and in 3 of 10 returns it
+  released the key picture before the outputs had changed. The estimate now counts from the announcement.
+- That the table's timer could end a loan. The return now has no fixed time, so the output pipeline ends it, and the table keeps the loan for the longest wait.
+
+## What the combined schedules found
+
+Of 1,200 schedules with takes, 20 failed after the first fixes.
+
+| Fault | Fix |
+| --- | --- |
+| A taker that the site already received aired its backlog from before the take, after an outage of the site | The receiver marks messages by their undelayed arrival, and the loan starts at that mark |
+| The two gateways of a pair returned the outputs at different times, with one stream's lease at each | The standby returns when the holder claims that it has |
+| A gateway left the owner while its partner, whose table was late, still got that stream from it | It cuts after that child |
+| After a restart during a take, the owner aired until the taker's first message | An owner that has not been received yet starts as yielded |
+| A pair waited 1 s for the taker's lease if the partner had just failed | A lent output has never been sent without a lease, so the usual timeout applies |
+| A taker was deleted, and the site had not got the table | The end signal in the stream brings the owner back |
+
+The oracle was wrong in two ways. It forbade the backlog of a stalled source, which every receiver gets, and it allowed no delay of the switch during a fault.
 
 ## Measurements
 
-- Simulation, 120 sites on circuits that hold one feed, latency 400 ms: `go test ./internal/simulation -v -run Switches120`.
-- Real processes, the recipe with paths that differ by 40 ms: the longest gap at a decoder was 50 ms, and 13 ms at a site outside the take.
+| Test | Result |
+| --- | --- |
+| `go test ./internal/simulation -v -run Switches120`: 120 sites on circuits that hold one feed, latency 400 ms | The last decoder switched 545 ms after the request. The longest pause was 35 ms |
+| `go test ./internal/simulation -v -run MPEGTS`: H.264 with B-frames and AAC, 30 cuts | ffmpeg decodes only pictures of the two sources, and reports nothing but the timestamps' jumps. Pauses of 62 to 130 ms |
+| `go test ./test -v -run RegionalSwitching`: real processes, paths that differ by 40 ms | The longest gap at a decoder was 50 ms, and 13 ms at a site outside the take |

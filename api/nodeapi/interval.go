@@ -15,6 +15,8 @@ type OutputInterval struct {
 	Move OutputMove `json:"move,omitzero" cbor:"4,keyasint,omitzero"`
 	// Subrank orders the intervals with one TakeRank. A gateway sets it to the number of the stream to which a Take lends the output.
 	Subrank uint32 `json:"subrank,omitempty" cbor:"5,keyasint,omitempty"`
+	// Loan is set by a gateway together with Subrank.
+	Loan LoanPhase `json:"-" cbor:"-"`
 }
 
 // GetRank returns TakeRank in the upper half and Subrank in the lower.

@@ -93,9 +93,9 @@ type Stream struct {
 	// IsBookedEnd is set by the node if it has set IsDeleted itself, at EndAt.
 	IsBookedEnd bool `json:"-"`
 	// YieldsTo is set by a gateway during a Take. It stops receiving this stream once the one with that
-	// number arrives, whose YieldingStreams lists this one.
+	// number has cut in. ReplacedStreams lists the streams whose outputs pass to this one.
 	YieldsTo        uint32   `json:"-"`
-	YieldingStreams []uint32 `json:"-"`
+	ReplacedStreams []uint32 `json:"-"`
 	// IsIdle is set by a gateway in place of an Output that is on demand, while no Take needs it. The gateway then does not subscribe.
 	IsIdle bool `json:"-"`
 }

@@ -17,3 +17,19 @@ type Take struct {
 func (t Take) IsDue(managerTime time.Time) bool {
 	return (t.HasStarted || !managerTime.Before(t.StartAt)) && (t.EndAt.IsZero() || managerTime.Before(t.EndAt))
 }
+
+// MaxCutDelay is the longest interval between two random-access points at which a take or its return waits for the next one.
+const MaxCutDelay = 2500 * time.Millisecond
+
+// LoanPhase tells a taker's gateway what to do with an output that a Take lends to it.
+type LoanPhase uint8
+
+// Loan phases.
+const (
+	// LoanNone is that of a stream's own output.
+	LoanNone LoanPhase = iota
+	// LoanStarting gets the messages from the stream's next cut on.
+	LoanStarting
+	// LoanReturning ends at the cut of the next stream.
+	LoanReturning
+)

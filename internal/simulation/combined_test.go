@@ -1,21 +1,18 @@
 package simulation
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"iter"
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/simulation/oracle"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -33,10 +30,8 @@ const (
 // Each is a process: a coroutine that runs between two steps of the network.
 type combinedSchedule struct {
 	wideSchedule
-	// markKnownBug, if set, returns the violations that an open bug does not explain.
-	markKnownBug func([]oracle.Violation) []oracle.Violation
-	equipment    Equipment
-	record       oracle.Record
+	equipment Equipment
+	record    oracle.Record
 	// instants are the times at which processes aim their actions.
 	instants  [2]time.Duration
 	processes []func() (struct{}, bool)
@@ -100,18 +95,7 @@ func TestCombinedSeedsThatFoundDefects(t *testing.T) {
 
 func TestATakerThatIsDeletedAsItsGatewayRestartsStaysOffAir(t *testing.T) {
 	t.Parallel()
-	runCombinedChannels(t, 9410, func(p *process) {
-		p.markKnownBug = func(violations []oracle.Violation) []oracle.Violation {
-			var symptom error
-			if len(violations) > 0 && violations[0].BreachCount == 1 && strings.HasPrefix(violations[0].String(), "interleaved: g0-a:10012 got p4#485 ") {
-				symptom = errors.New(violations[0].String())
-				violations = violations[1:]
-			}
-			knownbug.ExpectFailure(t, "output-ownership", symptom)
-			return violations
-		}
-		p.runChannel()
-	})
+	runCombinedSchedule(t, 9410)
 }
 
 func runCombinedSchedule(t *testing.T, seed uint64) {
@@ -203,9 +187,6 @@ func (s *combinedSchedule) checkRecord() {
 	s.t.Logf("%d messages were required, and %d delivered", result.RequiredCount, result.DeliveredCount)
 	for _, violation := range s.network.Violations() {
 		s.t.Error(violation)
-	}
-	if s.markKnownBug != nil {
-		result.Violations = s.markKnownBug(result.Violations)
 	}
 	for _, violation := range result.Violations {
 		s.t.Error(violation)

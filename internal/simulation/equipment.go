@@ -18,6 +18,8 @@ const encoderSpacing = 10 * time.Millisecond
 type Equipment struct {
 	Encoders []*Encoder
 	Decoders map[uint16]*oracle.Output
+	// HandleOutput, if set, gets each message in place of its decoder.
+	HandleOutput func(decoder *oracle.Output, message []byte)
 }
 
 // Encoder sends a programme to an input and a backup input. Its arrays are in that order.
@@ -65,7 +67,11 @@ type recordingOutput struct {
 }
 
 func (o recordingOutput) Write(_ monotime.Time, message []byte) {
-	if network := o.node.network; o.decoder != nil {
+	switch network := o.node.network; {
+	case o.decoder == nil:
+	case network.options.Equipment.HandleOutput != nil:
+		network.options.Equipment.HandleOutput(o.decoder, message)
+	default:
 		o.decoder.Deliveries = append(o.decoder.Deliveries, oracle.Delivery{
 			At: network.Elapsed(), Gateway: o.node.id, Programme: network.options.Equipment.Encoders[binary.BigEndian.Uint32(message[numberOffset:])].Programme,
 			Encoder: int(message[encoderOffset]), Index: int(binary.BigEndian.Uint64(message[indexOffset:])),

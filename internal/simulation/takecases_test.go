@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
 )
@@ -66,7 +67,7 @@ func TestTakeAndReleaseOfSomeSites(t *testing.T) {
 		r.checkOutput(r.eastIDs[0], maxTakePause, "network", "game", "network")
 		r.checkOutput(r.eastIDs[1], maxTakePause, "network", "game")
 		r.sendRequest(admission.ReleaseStream{ID: "game"})
-		r.network.Run(6 * time.Second)
+		r.network.Run(6*time.Second + nodeapi.MaxCutDelay)
 		r.checkEast("network", "game", "network")
 		game, network := r.network.State().FindStream("game"), r.network.State().FindStream("network")
 		if receivers := game.Base().Plan.ListReceivers(r.network.graph); len(receivers) != 1 || len(game.TakenSites)+len(network.Takes) > 0 || !game.IsActive {

@@ -75,7 +75,7 @@ func (in Input) advanceTakes(owner *state.Stream, events takeEvents) (takes []st
 		case take.Phase == state.TakeStarted && in.hasPassed(take.EndAt, nodeapi.MaxClockError):
 			take.Phase = state.TakeEnded
 			events.addSite(api.EventStreamReleased, take)
-		case take.Phase == state.TakeEnded && owner.IsActive && in.hasPassed(take.EndAt, InstallationTimeout+computeRetakeDelay(taker)):
+		case take.Phase == state.TakeEnded && owner.IsActive && in.hasPassed(take.EndAt, InstallationTimeout+nodeapi.MaxCutDelay+computeRetakeDelay(taker)):
 			continue // Every live gateway has had the end for long enough to play the taker out.
 		}
 		take.ReservedBps = min(take.ReservedBps, computeTakerBps(taker))

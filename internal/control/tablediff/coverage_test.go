@@ -18,7 +18,7 @@ var exemptFields = map[string]string{
 	".Streams.IsScheduled":            "set by the node",
 	".Streams.IsBookedEnd":            "set by the node",
 	".Streams.YieldsTo":               "set by the node",
-	".Streams.YieldingStreams":        "set by the node",
+	".Streams.ReplacedStreams":        "set by the node",
 	".Streams.IsIdle":                 "set by the node",
 	".Streams.Routes":                 "identified by Generation",
 	".Streams.ContributionRoutes":     "identified by Generation",

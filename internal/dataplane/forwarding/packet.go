@@ -103,6 +103,15 @@ func (e *Engine) receiveFrame(now monotime.Time, peer *peer, frames []byte) ([]b
 		if stream := e.streams[confirmation.Next.Stream]; stream != nil {
 			stream.receiveSynchronized(now, peer, confirmation)
 		}
+	case wire.FrameAccessPoint:
+		point := wire.ParseAccessPoint(frame)
+		if stream := e.streams[point.From.Stream]; stream != nil {
+			stream.receiveAccessPoint(now, peer, point)
+		}
+	case wire.FrameAccessQuery:
+		if stream := e.streams[wire.ParseAccessQuery(frame).Stream]; stream != nil {
+			stream.receiveAccessQuery(now, peer)
+		}
 	case wire.FrameRouted:
 		e.receiveRouted(now, peer, wire.ParseRouted(frame))
 	case wire.FrameTable:

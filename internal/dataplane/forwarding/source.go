@@ -39,6 +39,8 @@ type source struct {
 	markerSerial   uint64
 	keyNumber      uint8
 	keyExpiresAt   monotime.Time
+	// accessEnd is the sequence after a packet that MarkAccessPoint has marked, or zero.
+	accessEnd uint64
 }
 
 // StartPublishing makes the node the origin of a new epoch. A stream with one source gateway does
@@ -108,6 +110,9 @@ func (s *Stream) sealPacket(now monotime.Time, payload []byte) {
 	}
 	id := s.getPacketID(s.log.Next())
 	s.storePacket(now, id.Sequence, s.keys.Seal(s.engine.payloadBuffer[:0], &s.engine.keyWorkspace, s.source.keyNumber, id, payload))
+	if id.Sequence+1 == s.source.accessEnd {
+		s.announceAccessPoint(now, id)
+	}
 }
 
 func (s *Stream) replaceKey(now monotime.Time) {

@@ -57,6 +57,7 @@ type Stream struct {
 	epochStartedAt monotime.Time
 	routes         []*route
 	repair         repairState
+	access         accessState
 	yieldState
 
 	// earlierEpochs precede previousEpoch, newest first. A source gateway that was absent may return with one of them.
@@ -77,6 +78,7 @@ func newStream(engine *Engine, number uint32) *Stream {
 
 func (s *Stream) configure(now monotime.Time, entry nodeapi.Stream) {
 	s.countInTotals(-1)
+	s.configureYield(now, &entry)
 	s.entry, s.precedence = entry, wire.NewPrecedence(int32(entry.Priority), entry.Number&^contributionBit)
 	s.isTransit = slices.ContainsFunc(entry.Routes, func(r nodeapi.Route) bool { return len(r.PrimaryChildren)+len(r.BackupChildren) > 0 })
 	reservedBps, maxAge := s.computeReservedBps(), s.getRetention()
@@ -204,8 +206,7 @@ func (s *Stream) handleLinkChange(now monotime.Time, peer *peer) {
 // update brings the subscriptions in line with the demand, runs the stream's
 // timers, and returns the time of the next update.
 func (s *Stream) update(now monotime.Time) monotime.Time {
-	s.updateYield()
-	deadline := getNextIdleTick(now.Add(maxUpdateInterval))
+	deadline := min(s.updateYield(now), getNextIdleTick(now.Add(maxUpdateInterval)))
 	for _, upstream := range s.upstreams {
 		upstream.isSubscribed, upstream.isReliedOn, upstream.needsSynchronization = false, false, false
 		upstream.awaitsDelivery, upstream.awaitsPacket = false, false

@@ -144,7 +144,7 @@ func (s *Stream) startEpoch(now monotime.Time, first wire.PacketID) {
 	previous := s.epoch
 	if s.resetEpoch(now, first); s.output != nil {
 		s.output.start(now, first.Sequence, previous)
-		s.wakeYieldingStreams(now)
+		s.wakeReplacedStreams(now)
 	}
 }
 

@@ -1,45 +1,166 @@
 package forwarding
 
 import (
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
-// The streams of a take share one reservation on a site's links, so its gateways receive only one of them.
-// A stream with nodeapi.Stream.YieldsTo unsubscribes at the first frame of that stream, and so overlaps it by one round trip.
+// The streams of a take share one reservation on a site's links, so its gateways receive only one of them. The stream that
+// gets the outputs decides the cut: at its next access point, or at once if it has none. A stream with nodeapi.Stream.YieldsTo
+// unsubscribes when that one has cut and has a position. Without an access point the two overlap by one round trip.
+
+// maxReplacedSilence is the silence of the stream that has the outputs after which its successor stops waiting for an access point.
+const maxReplacedSilence = plan.MaxGap / 2
+
+// Cut is the start of a stream at the outputs that a take gives it or returns to it.
+type Cut struct {
+	DecidedAt monotime.Time
+	// AccessPoint has a zero epoch for a cut at the newest packet. It would have arrived at AnnouncedAt with an earlier subscription.
+	AccessPoint wire.PacketID
+	AnnouncedAt monotime.Time
+	// WasReceived is set if the node already received the stream, for other outputs.
+	WasReceived bool
+}
 
 // yieldState is the part of a receiving Stream that a take uses.
 type yieldState struct {
-	hasYielded bool
+	// isWanted is set from the first update at which the node needs the stream's packets, until it yields.
+	isWanted, hasYielded bool
 	// yieldedAt is the next packet of the output when the stream last unsubscribed.
 	yieldedAt wire.PacketID
+	// cutRequestedAt is zero unless a cut is pending.
+	cutRequestedAt monotime.Time
+	cut            Cut
+	// hasEndedAtSource is the latest value of SetEndedAtSource.
+	hasEndedAtSource bool
+}
+
+// SetEndedAtSource tells whether the stream's latest record is its end. The streams that it replaces then return, also if the table lacks that end.
+func (s *Stream) SetEndedAtSource(now monotime.Time, hasEnded bool) {
+	if hasEnded != s.hasEndedAtSource {
+		s.hasEndedAtSource = hasEnded
+		s.wakeReplacedStreams(now)
+	}
 }
 
 // HasYielded reports whether the node wants no packets of the stream.
 func (s *Stream) HasYielded() bool { return s.hasYielded }
 
-// updateYield precedes the update of the routes, which cancel their subscriptions while hasYielded is set.
-func (s *Stream) updateYield() {
-	if !s.hasYielded && !s.entry.IsIdle && s.entry.YieldsTo == 0 {
-		return
-	}
-	next := s.engine.streams[s.entry.YieldsTo]
-	isReplaced := s.output != nil && next != nil && (s.hasYielded || next.epoch != 0)
-	if isReplaced && !s.hasYielded && s.epoch != 0 {
-		s.yieldedAt = s.GetOutputID()
-	}
-	hadYielded := s.hasYielded
-	s.hasYielded = isReplaced || s.entry.IsIdle
-	if (hadYielded || s.hasYielded) && s.epoch != 0 { // It returns at the newest packet.
-		s.clearEpoch()
+// IsCutPending reports whether the stream must replace another, and has yet to decide where.
+func (s *Stream) IsCutPending() bool { return s.cutRequestedAt != 0 }
+
+// GetCut returns the latest cut, which is zero before the first.
+func (s *Stream) GetCut() Cut { return s.cut }
+
+// configureYield precedes the replacement of s.entry by entry.
+func (s *Stream) configureYield(now monotime.Time, entry *nodeapi.Stream) {
+	isAdded := func(number uint32) bool { return !slices.Contains(s.entry.ReplacedStreams, number) }
+	switch {
+	case len(entry.ReplacedStreams) == 0:
+		s.cutRequestedAt = 0
+	case !s.IsCutPending() && slices.ContainsFunc(entry.ReplacedStreams, isAdded):
+		s.cutRequestedAt = now
 	}
 }
 
-// wakeYieldingStreams follows the start of an epoch at a receiving gateway.
-func (s *Stream) wakeYieldingStreams(now monotime.Time) {
-	for _, number := range s.entry.YieldingStreams {
-		if yielding := s.engine.streams[number]; yielding != nil {
-			yielding.scheduleUpdate(now)
+// updateYield precedes the update of the routes, which cancel their subscriptions while hasYielded is set. It returns when it must run again.
+func (s *Stream) updateYield(now monotime.Time) monotime.Time {
+	if !s.hasYielded && !s.entry.IsIdle && s.entry.YieldsTo == 0 && !s.IsCutPending() {
+		s.isWanted = true
+		return monotime.Never
+	}
+	if !s.knowsAccessPoint(now) { // A booked take then loses no time to the query.
+		s.queryAccessPoint(now)
+	}
+	deadline := s.decideCut(now)
+	next := s.engine.streams[s.entry.YieldsTo]
+	isReplaced := s.output != nil && next != nil && !next.hasEndedAtSource && (!s.isWanted || (next.epoch != 0 && !next.IsCutPending()))
+	if isReplaced && !s.hasYielded && s.epoch != 0 {
+		s.yieldedAt = s.GetOutputID()
+	}
+	if next != nil && next.IsCutPending() { // It may wait for a child of this stream.
+		next.scheduleUpdate(now)
+	}
+	hadYielded := s.hasYielded
+	s.hasYielded = isReplaced || s.entry.IsIdle || (s.IsCutPending() && !s.isWanted && s.source == nil)
+	s.isWanted = !s.hasYielded
+	if (hadYielded || s.hasYielded) && s.epoch != 0 {
+		s.clearEpoch()
+	}
+	if s.cut.DecidedAt == now && !s.cut.WasReceived && s.cut.AccessPoint.Epoch != 0 && s.isWanted && s.epoch == 0 {
+		s.startEpoch(now, s.cut.AccessPoint)
+	}
+	return deadline
+}
+
+// decideCut returns when it must run again.
+func (s *Stream) decideCut(now monotime.Time) monotime.Time {
+	if !s.IsCutPending() {
+		return monotime.Never
+	}
+	point, knownAt := s.access.latest, s.access.knownAt
+	waitEnd := knownAt.Add(nodeapi.MaxCutDelay)
+	if point.Epoch == 0 {
+		waitEnd = s.cutRequestedAt.Add(plan.MaxGap)
+	}
+	waitEnd = min(waitEnd, s.findReplacedArrival().Add(maxReplacedSilence))
+	isRecent := point.Epoch != 0 && now.Sub(knownAt) <= plan.MaxGap && !s.precedesYield(point)
+	isDue := (isRecent && knownAt >= s.cutRequestedAt) || now >= waitEnd
+	// A gateway may feed its partner. It then cuts when that has left the replaced stream, or has asked for this one.
+	if slices.ContainsFunc(s.entry.ReplacedStreams, s.engine.isYieldDelayedByChild) {
+		waitEnd = s.cutRequestedAt.Add(nodeapi.MaxCutDelay)
+		isDue = now >= waitEnd
+	}
+	if !isDue && (s.isWanted || !s.hasPrimaryChild()) {
+		return min(waitEnd, now.Add(accessQueryInterval))
+	}
+	s.cutRequestedAt = 0
+	s.cut = Cut{DecidedAt: now, WasReceived: s.isWanted || s.source != nil}
+	if isRecent {
+		s.cut.AccessPoint = point
+		s.cut.AnnouncedAt = knownAt
+	}
+	s.wakeReplacedStreams(now)
+	return monotime.Never
+}
+
+// hasPrimaryChild reports whether a child that is not also a primary parent relies on this node's feed without a failure.
+func (s *Stream) hasPrimaryChild() bool {
+	isDependent := func(arc child) bool {
+		isParent := slices.ContainsFunc(s.routes, func(r *route) bool { return r.primary.isTo(arc.peer) })
+		return arc.demand.Active && arc.tree == wire.PrimaryTree && !isParent
+	}
+	return slices.ContainsFunc(s.routes, func(r *route) bool { return slices.ContainsFunc(r.children, isDependent) })
+}
+
+func (e *Engine) isYieldDelayedByChild(number uint32) bool {
+	s := e.streams[number]
+	return s != nil && s.isWanted && s.source == nil && s.entry.YieldsTo != 0 && !s.entry.IsDeleted && s.hasPrimaryChild()
+}
+
+// findReplacedArrival returns the latest arrival of a stream that this one replaces, other than one that has ended.
+func (s *Stream) findReplacedArrival() (arrivedAt monotime.Time) {
+	for _, number := range s.entry.ReplacedStreams {
+		switch replaced := s.engine.streams[number]; {
+		case replaced == nil || replaced.entry.IsDeleted:
+		case replaced.source != nil:
+			arrivedAt = max(arrivedAt, replaced.source.publishedAt)
+		default:
+			arrivedAt = max(arrivedAt, replaced.receivedAt)
+		}
+	}
+	return arrivedAt
+}
+
+// wakeReplacedStreams follows a cut, and the start of an epoch at a receiving gateway.
+func (s *Stream) wakeReplacedStreams(now monotime.Time) {
+	for _, number := range s.entry.ReplacedStreams {
+		if replaced := s.engine.streams[number]; replaced != nil {
+			replaced.scheduleUpdate(now)
 		}
 	}
 }

@@ -10,10 +10,9 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
-// rewriteEntries returns the next value of s.rewritten, and when a loan that has started gets its outputs.
-func (s *takeSchedule) rewriteEntries(now monotime.Time) (rewritten map[uint32]*nodeapi.Stream, deadline monotime.Time) {
-	rewritten = map[uint32]*nodeapi.Stream{}
-	deadline = monotime.Never
+// rewriteEntries returns the next value of s.rewritten.
+func (s *takeSchedule) rewriteEntries() map[uint32]*nodeapi.Stream {
+	rewritten := map[uint32]*nodeapi.Stream{}
 	editEntry := func(number uint32) *nodeapi.Stream {
 		if rewritten[number] == nil {
 			rewritten[number] = new(*s.entries[number])
@@ -21,32 +20,25 @@ func (s *takeSchedule) rewriteEntries(now monotime.Time) (rewritten map[uint32]*
 		}
 		return rewritten[number]
 	}
-	yield := func(number, next uint32) {
-		editEntry(number).YieldsTo = next
-		editEntry(next).YieldingStreams = append(editEntry(next).YieldingStreams, number)
+	replaceStream := func(number, next uint32, mustYield bool) {
+		editEntry(next).ReplacedStreams = append(editEntry(next).ReplacedStreams, number)
+		if mustYield {
+			editEntry(number).YieldsTo = next
+		}
 	}
 	for _, l := range s.loans {
-		taker := s.entries[l.Stream].Output
+		successor := l.owner
+		if next := s.findCurrentLoan(func(other *loan) bool { return other.owner == l.owner }); next != nil {
+			successor = next.Stream
+		}
 		switch {
 		case l.endedAt == monotime.Never:
-			yield(l.owner, l.Stream)
-		case taker.IsOnDemand && s.findCurrentLoan(func(other *loan) bool { return other.Stream == l.Stream }) == nil:
-			successor := l.owner
-			if next := s.findCurrentLoan(func(other *loan) bool { return other.owner == l.owner }); next != nil {
-				successor = next.Stream
-			}
-			yield(l.Stream, successor)
+			replaceStream(l.owner, l.Stream, true)
+		case successor != l.Stream:
+			hasOtherLoan := s.findCurrentLoan(func(other *loan) bool { return other.Stream == l.Stream }) != nil
+			replaceStream(l.Stream, successor, s.entries[l.Stream].Output.IsOnDemand && !hasOtherLoan)
 		}
-		// A take cuts at the taker's next due message, so one that already plays must first play what preceded the start.
-		lendAt := l.startedAt
-		if len(taker.URLs)+len(taker.SiteURLs)+len(taker.PartnerURLs) > 0 && !l.isLate {
-			lendAt = lendAt.Add(computeBufferTime(taker))
-		}
-		if now >= lendAt {
-			lendOutputs(s.entries[l.owner], editEntry(l.Stream), l.Take)
-		} else {
-			deadline = min(deadline, lendAt)
-		}
+		lendOutputs(s.entries[l.owner], editEntry(l.Stream), l)
 	}
 	s.isActive = len(s.loans) > 0
 	for number, entry := range s.entries {
@@ -58,7 +50,7 @@ func (s *takeSchedule) rewriteEntries(now monotime.Time) (rewritten map[uint32]*
 		}
 		s.isActive = s.isActive || needsRewriting(entry)
 	}
-	return rewritten, deadline
+	return rewritten
 }
 
 // findCurrentLoan returns a loan that has not ended and that isMatch accepts, or nil.
@@ -72,7 +64,7 @@ func (s *takeSchedule) findCurrentLoan(isMatch func(*loan) bool) *loan {
 }
 
 // lendOutputs adds the outputs of owner to taker, with the same gateways and a rank just above that of owner.
-func lendOutputs(owner, taker *nodeapi.Stream, take nodeapi.Take) {
+func lendOutputs(owner, taker *nodeapi.Stream, l *loan) {
 	from, to := owner.Output, taker.Output
 	lent := slices.Concat(from.URLs, from.SiteURLs, from.PartnerURLs)
 	replaceURLs := func(own, added []string) []string {
@@ -83,10 +75,15 @@ func lendOutputs(owner, taker *nodeapi.Stream, take nodeapi.Take) {
 	to.PartnerURLs = replaceURLs(to.PartnerURLs, from.PartnerURLs)
 	to.Latency = to.TakeLatency
 	to.Intervals = maps.Collect(maps.All(to.Intervals))
+	start := nodeapi.Mark(l.StartAt.UnixNano())
+	phase := nodeapi.LoanStarting
+	if l.endedAt != monotime.Never {
+		phase = nodeapi.LoanReturning
+	}
 	for _, url := range lent {
 		to.Intervals[url] = nodeapi.OutputInterval{
-			TakeRank: from.Intervals[url].TakeRank, Subrank: taker.Number,
-			TakenAt: nodeapi.Mark(take.StartAt.UnixNano()), Move: from.Intervals[url].Move,
+			Start: start, TakeRank: from.Intervals[url].TakeRank, Subrank: taker.Number,
+			TakenAt: start, Move: from.Intervals[url].Move, Loan: phase,
 		}
 	}
 	taker.Partner = cmp.Or(taker.Partner, owner.Partner)

@@ -26,12 +26,9 @@ type takeSchedule struct {
 type loan struct {
 	nodeapi.Take
 	// owner is the number of the stream that has the outputs.
-	owner     uint32
-	startedAt monotime.Time
+	owner uint32
 	// endedAt is monotime.Never while the take lasts.
 	endedAt monotime.Time
-	// isLate is set if the take was already old at startedAt, as after a restart.
-	isLate bool
 }
 
 func (r *Replica) applyTakes(now monotime.Time) {
@@ -44,11 +41,9 @@ func (r *Replica) applyTakes(now monotime.Time) {
 		return
 	}
 	managerTime := r.clock.getTime(now)
-	deadline := s.updateLoans(now, managerTime)
-	next, lendAt := s.rewriteEntries(now)
-	r.output.Deadline = min(r.output.Deadline, deadline, lendAt)
+	r.output.Deadline = min(r.output.Deadline, s.updateLoans(now, managerTime))
 	update := cmp.Or(r.output.Update, &nodeapi.Update{Position: r.installed.position})
-	s.installRewritten(update, next)
+	s.installRewritten(update, s.rewriteEntries())
 	if len(update.Streams) > 0 {
 		r.output.Update = update
 	}
@@ -110,8 +105,7 @@ func (s *takeSchedule) updateLoans(now monotime.Time, managerTime time.Time) mon
 		}
 	}
 	for _, number := range slices.Sorted(maps.Keys(due)) {
-		isLate := managerTime.Sub(due[number].StartAt) > nodeapi.MaxClockError
-		s.loans = append(s.loans, &loan{Take: due[number], owner: number, startedAt: now, endedAt: monotime.Never, isLate: isLate})
+		s.loans = append(s.loans, &loan{Take: due[number], owner: number, endedAt: monotime.Never})
 	}
 	s.loans = slices.DeleteFunc(s.loans, func(l *loan) bool {
 		return s.entries[l.owner] == nil || s.entries[l.Stream] == nil || s.computeReturnTime(l) <= now
@@ -122,15 +116,10 @@ func (s *takeSchedule) updateLoans(now monotime.Time, managerTime time.Time) mon
 	return deadline
 }
 
-// computeBufferTime returns how long a message of the taker stays in the playout buffer.
-func computeBufferTime(taker *nodeapi.Output) time.Duration {
-	return max(taker.TakeLatency-taker.PathDelay, 0)
-}
-
-// computeReturnTime returns when the taker has played what arrived during l.
+// computeReturnTime returns when the taker has played what arrived until the latest possible cut of its successor.
 func (s *takeSchedule) computeReturnTime(l *loan) monotime.Time {
 	if l.endedAt == monotime.Never {
 		return monotime.Never
 	}
-	return l.endedAt.Add(computeBufferTime(s.entries[l.Stream].Output))
+	return l.endedAt.Add(nodeapi.MaxCutDelay + s.entries[l.Stream].Output.TakeLatency)
 }

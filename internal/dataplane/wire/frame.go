@@ -25,6 +25,8 @@ const (
 	FrameMeterResponse
 	FrameLateMarker
 	FrameAck
+	FrameAccessPoint
+	FrameAccessQuery
 )
 
 const frameHeaderSize = 3
@@ -44,6 +46,8 @@ var minFrameSizes = [1 << 8]uint8{
 	FrameMeterQuery:    meterQuerySize,
 	FrameMeterResponse: meterResponseSize,
 	FrameAck:           AckSize,
+	FrameAccessPoint:   accessPointSize,
+	FrameAccessQuery:   accessQuerySize,
 }
 
 // SplitFrame returns the first frame of frames and the bytes after it. Each

@@ -68,7 +68,8 @@ func FindDatagramLane(datagram []byte) int {
 // FindFrameStream returns the stream that a result of SplitFrame is about, if it is about one.
 func FindFrameStream(frame []byte) (streamNumber uint32, hasStream bool) {
 	switch FrameType(frame[0]) {
-	case FrameMarker, FrameLateMarker, FrameSubscribe, FrameSubscribeAck, FrameRepairRequest, FrameExpired, FramePosition, FrameSynchronized:
+	case FrameMarker, FrameLateMarker, FrameSubscribe, FrameSubscribeAck, FrameRepairRequest, FrameExpired, FramePosition, FrameSynchronized,
+		FrameAccessPoint, FrameAccessQuery:
 		return binary.BigEndian.Uint32(frame[frameHeaderSize:]), true
 	}
 	return 0, false

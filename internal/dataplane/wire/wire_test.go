@@ -25,6 +25,8 @@ var (
 		Table("opaque"),
 		Position{Next: sampleID, NeedsConfirmation: true},
 		Synchronized{Next: sampleID},
+		AccessPoint{From: sampleID, Age: MaxAccessPointAge},
+		AccessQuery{Stream: 7},
 	}
 )
 
@@ -41,6 +43,8 @@ func parseFrame(frameType FrameType, frame []byte) appender {
 		FrameTable:         func() appender { return ParseTable(frame) },
 		FramePosition:      func() appender { return ParsePosition(frame) },
 		FrameSynchronized:  func() appender { return ParseSynchronized(frame) },
+		FrameAccessPoint:   func() appender { return ParseAccessPoint(frame) },
+		FrameAccessQuery:   func() appender { return ParseAccessQuery(frame) },
 	}[frameType]
 	if parse == nil {
 		return nil

@@ -14,6 +14,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/mpegts"
 	"github.com/palomar-broadcast/treecast/internal/native"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
@@ -281,6 +282,9 @@ func (s *Source) appendRecord(record inputRecord, message []byte) {
 	s.packedArrival = record.arrival
 	s.packer.SetMark(s.now, s.pipeline.marks.GetMark(s.computeReceiveTime(record.arrival), s.env.Clock, &s.pipeline.Info))
 	if ingest := framing.NewTimestamp(record.arrival) + s.clockOffset; record.signal == 0 {
+		if mpegts.HasInPoint(message) {
+			s.forwarder.MarkAccessPoint()
+		}
 		s.packer.Append(s.now, ingest, message)
 	} else {
 		s.packer.AppendSignal(s.now, ingest, record.signal)

@@ -157,4 +157,4 @@ func (s *siteOutputs) isDisplaced(now monotime.Time) bool {
 	})
 }
 
-func (o *Interval) isIdle() bool { return o.site != nil && o.site.isIdle() }
+func (o *Interval) isIdle() bool { return o.hasReturned || (o.site != nil && o.site.isIdle()) }

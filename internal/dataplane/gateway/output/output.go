@@ -29,6 +29,7 @@ type Interval struct {
 	// isAddedOnAir is set if the stream was already playing. An output that replaces another has no later start to show that.
 	isAddedOnAir bool
 	takeTimer
+	loanState
 	// site is set for an output under a lease.
 	site *siteOutputs
 	// mayPartnerSend is set for an output of the whole site, unless this gateway is known to be its only sender.
@@ -210,6 +211,9 @@ func (o *Interval) precedesStart(message playout.Message) bool { return message.
 func (o *Interval) sendMessages(now monotime.Time, messages []playout.Message) {
 	if slices.ContainsFunc(messages, o.precedesStart) {
 		messages = slices.DeleteFunc(slices.Clone(messages), o.precedesStart)
+	}
+	if o.inPoint != nil || o.outPoint != nil {
+		messages = o.spliceMessages(now, messages)
 	}
 	switch {
 	case !o.IsOpen:

@@ -78,6 +78,9 @@ type Receiver struct {
 	batch     []playout.Message
 	// releasedMark is the mark of the latest message that has left playout.
 	releasedMark nodeapi.Mark
+	// followedCutAt is forwarding.Cut.DecidedAt of the latest cut that the outputs have followed.
+	followedCutAt monotime.Time
+	loanStart     loanStart
 }
 
 // NewReceiver takes the number of packets that this gateway has already published, if it is the stream's source.
@@ -144,6 +147,8 @@ func (r *Receiver) configureIntervals(now monotime.Time, entry *nodeapi.Output) 
 	r.drain.update(now, r.stream.HasEnded)
 	for _, output := range r.ListOutputs() {
 		interval := entry.Intervals[output.URL]
+		output.configureLoan(interval)
+		r.loanStart.configure(now, r.env, interval)
 		output.start = max(entry.Start, interval.Start)
 		isEmpty := !r.stream.EndAt.IsZero() && r.stream.EndAt.UnixNano() < int64(output.start)
 		output.IsOver = r.stream.HasEnded && (output.IsOver || r.drain.isComplete || isEmpty)
@@ -301,6 +306,7 @@ func (r *Receiver) HandleMessage(now monotime.Time, ingest framing.Timestamp, me
 	}
 	r.drain.hasEndSignal = false
 	r.marks.Observe(now, r.position.Epoch, ingest, r.unpacker.GetMark(), r.env.Clock, r.info)
+	r.loanStart.raiseMark(&r.marks)
 	if r.isSuspended || r.marks.Mark < r.start || r.precedesResumption(now) {
 		r.reportWithheldMessage(now)
 		return
@@ -387,7 +393,9 @@ func (r *Receiver) step(now monotime.Time) (deadline monotime.Time) {
 		}
 		return monotime.Never
 	}
-	r.batch, deadline = r.batch[:0], monotime.Never
+	r.forwarder.SetEndedAtSource(now, r.drain.hasEndSignal)
+	r.followCut(now)
+	r.batch, deadline = r.batch[:0], r.returnLoans(now, r.timedOutputs)
 	if r.env.CanPlay(now) {
 		r.batch, deadline = r.playout.Release(now, r.batch)
 	}

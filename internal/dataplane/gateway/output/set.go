@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/pipeline"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/runqueue"
@@ -106,7 +107,7 @@ func (r *Receiver) needsPolling() bool {
 		return true
 	}
 	for _, output := range r.timedOutputs {
-		if output.IsWaiting() || output.isTakePending() {
+		if output.IsWaiting() || output.isTakePending() || output.phase == nodeapi.LoanReturning {
 			return true
 		}
 	}

@@ -51,7 +51,7 @@ func (s *siteOutputs) setSending(isSending bool) {
 	s.isSending = isSending
 	for _, output := range s.outputs {
 		if s.eligible == eligiblePartner && (!isSending || !s.receiver.drain.isComplete) {
-			output.IsOver = !isSending
+			output.IsOver = !isSending || output.hasReturned
 		}
 		if output.IsStandby = !isSending && output.Address.Scheme == endpoint.SchemeSRT; !isSending {
 			if output.mayPartnerSend = true; output.Access == schedule.AccessQueued {
@@ -110,7 +110,7 @@ func (s *siteOutputs) step(now monotime.Time, messages []playout.Message) monoti
 	if s.isSending { // A take must not cut at a message that the progress of a previous holder has skipped.
 		s.discardSent(now)
 	}
-	deadline := s.cutTakes(now)
+	deadline := min(r.returnLoans(now, s.outputs), s.cutTakes(now))
 
 	// The claimed progress covers all the outputs, so they wait together for an earlier booking.
 	isQueued := slices.ContainsFunc(s.outputs, func(output *Interval) bool {
@@ -189,12 +189,12 @@ func (s *siteOutputs) prepareTakeover(now monotime.Time) {
 	}
 }
 
-// hasOnlyNewOutputs reports whether the stream or each output has begun with this lease.
+// hasOnlyNewOutputs reports whether the stream or each output has begun with this lease. A lent output has never been without it.
 func (s *siteOutputs) hasOnlyNewOutputs(now monotime.Time) bool {
 	r := s.receiver
 	return (s.precedesStream && s.missedThrough.Epoch == 0) || !slices.ContainsFunc(s.outputs, func(output *Interval) bool {
 		startedAt := r.env.Clock.ConvertToLocal(now, time.Unix(0, int64(output.start)))
-		return output.start == 0 || s.createdAt.Sub(startedAt) > nodeapi.MaxClockError
+		return output.phase == nodeapi.LoanNone && (output.start == 0 || s.createdAt.Sub(startedAt) > nodeapi.MaxClockError)
 	})
 }
 

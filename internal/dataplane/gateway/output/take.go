@@ -52,7 +52,7 @@ func (o *Interval) isHandoverToTakeDue(now monotime.Time) bool {
 
 // isTakeDue is false behind an earlier take that has yet to cut, and while another output has the source port.
 func (o *Interval) isTakeDue(now monotime.Time) bool {
-	if !o.isTakePending() || o.dueAt == 0 || now < o.dueAt || (o.awaitsClock && o.Stream.Env.IsHeld) {
+	if !o.isTakePending() || o.dueAt == 0 || now < max(o.dueAt, o.startAt) || (o.awaitsClock && o.Stream.Env.IsHeld) {
 		return false
 	}
 	return o.Access != schedule.AccessQueued || (!o.Holder.Owner.isTakePending() && !slices.ContainsFunc(o.Rivals, o.awaitsSourcePortOf))
@@ -79,6 +79,7 @@ func (r *Receiver) configureTake(now monotime.Time, output *Interval, rank uint6
 	if output.TakeRank != rank {
 		output.setTakeRank(rank)
 	}
+	output.IsOver = output.IsOver || r.hasMissedTake(output)
 	latency = max(latency, r.playout.GetLatency()) // a running stream reaches a lower latency only gradually
 	switch {
 	case !output.isTakePending() || !r.stream.IsOnAir():
@@ -92,6 +93,13 @@ func (r *Receiver) configureTake(now monotime.Time, output *Interval, rank uint6
 	if output.followsTake() && output.Holder.Access != schedule.AccessDisplaced { // a predecessor that has played out is over before cutTakes runs
 		output.dueAt, output.setupDeadline = min(now, output.dueAt), 0
 	}
+}
+
+// hasMissedTake reports whether the taker has ended before the first current table of a process that has none of its earlier messages.
+// The displaced stream then has the output already, and the taker's last messages would interrupt it.
+func (r *Receiver) hasMissedTake(output *Interval) bool {
+	isStarting := r.env.IsHeld && r.env.UnheldAt == 0 && !r.isResumed
+	return isStarting && r.stream.HasEnded && output.isTakePending() && output.site == nil
 }
 
 // computeEarliestDueTime bounds dueAt for a take that arrives during a hold, and so may be as old as that.
@@ -132,6 +140,9 @@ func (r *Receiver) cutTakes(now monotime.Time, outputs []*Interval, hasMessage b
 			output.CutRank, output.takeTimer = 0, takeTimer{}
 			r.set.schedules.Reconcile()
 		case !output.isTakePending():
+		case now < output.startAt:
+			output.dueAt = now.Add(r.playout.GetLatency() + plan.MaxGap)
+			deadline = min(deadline, output.startAt)
 		case hasMessage && r.hasReachedStart(output), output.followsTake():
 			output.dueAt, output.setupDeadline = min(now, cmp.Or(output.dueAt, now)), 0
 		case output.setupDeadline != 0 && r.isReceivingBefore(now, output.start): // markReader ends this after computeMaxAge
@@ -165,7 +176,7 @@ func (r *Receiver) hasReachedStart(output *Interval) bool {
 // startsTake reports whether a message with mark must stay in the queue until cutTakes has seen it there.
 func (s *siteOutputs) startsTake(now monotime.Time, mark nodeapi.Mark) bool {
 	return slices.ContainsFunc(s.outputs, func(output *Interval) bool {
-		return output.isTakePending() && (output.dueAt == 0 || output.dueAt > now) && mark >= output.start
+		return output.isTakePending() && (output.dueAt == 0 || output.dueAt > now) && mark >= output.start && now >= output.startAt
 	})
 }
 
@@ -197,6 +208,9 @@ func (r *Receiver) cutIfDue(now monotime.Time, output *Interval) {
 func sumTakeRanks(outputs []*Interval) (sum uint32) {
 	for _, output := range outputs {
 		sum += uint32(output.TakeRank>>32) + uint32(output.TakeRank) // see nodeapi.OutputInterval.GetRank
+		if output.phase != nodeapi.LoanNone {                        // The takes of one stream have one rank.
+			sum += uint32(time.Duration(output.takenAt).Microseconds())
+		}
 	}
 	return sum
 }
@@ -214,8 +228,13 @@ func (s *siteOutputs) cutTakes(now monotime.Time) monotime.Time {
 			rival.Owner.receiver.cutIfDue(now, rival.Owner)
 		}
 	}
-	if s.lease.ClockOffset = 0; s.hasCutOwnPart(now) {
+	switch {
+	case slices.ContainsFunc(s.outputs, hasReturned):
+		s.lease.ClockOffset = ^sumTakeRanks(s.outputs)
+	case s.hasCutOwnPart(now):
 		s.lease.ClockOffset = sumTakeRanks(s.outputs)
+	default:
+		s.lease.ClockOffset = 0
 	}
 	return deadline
 }

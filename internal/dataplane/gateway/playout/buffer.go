@@ -4,6 +4,7 @@
 package playout
 
 import (
+	"iter"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -224,4 +225,15 @@ func (b *Buffer) FindFirstMessage(start nodeapi.Mark) (streampos.Position, monot
 		}
 	}
 	return streampos.Position{}, monotime.Never
+}
+
+// IterateMessages yields each stored message, without a Pin, and its playout time.
+func (b *Buffer) IterateMessages() iter.Seq2[Message, monotime.Time] {
+	return func(yield func(Message, monotime.Time) bool) {
+		for entry, data := range b.queue.All() {
+			if !yield(Message{Header: entry.header, Data: data}, b.computePlayoutTime(entry)) {
+				return
+			}
+		}
+	}
 }

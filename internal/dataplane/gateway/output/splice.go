@@ -1,0 +1,217 @@
+package output
+
+import (
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/pipeline"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/playout"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/schedule"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/mpegts"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+// The forwarding engine decides where a stream cuts in at a take or at its return. This file makes the outputs follow that one playout latency later.
+
+const (
+	// spliceMargin is the time from the end of the leaving stream to the next one's access point. The outputs change
+	// in its middle, so that either stream may be early or late by half of it.
+	spliceMargin = plan.MaxLateness
+	// maxInPointDistance is the most packets from an announced access point to the end of the message that has the picture's start.
+	maxInPointDistance = 4
+)
+
+// loanState is the part of an Interval that a nodeapi.Take uses.
+type loanState struct {
+	phase nodeapi.LoanPhase
+	// A lent interval does not cut before startAt, which is monotime.Never until the stream's cut is known.
+	startAt monotime.Time
+	// returnAt is when a lent interval ends. It is zero until the cut of its successor is known.
+	returnAt    monotime.Time
+	hasReturned bool
+	// Each point applies until its time. outEpoch is that of the messages that outPoint has scanned.
+	inPoint                 *mpegts.InPoint
+	outPoint                *mpegts.OutPoint
+	inPointEnd, outPointEnd monotime.Time
+	outEpoch                uint32
+}
+
+// configureLoan precedes the update of o.takenAt.
+func (o *Interval) configureLoan(interval nodeapi.OutputInterval) {
+	o.phase = interval.Loan
+	if interval.TakenAt == o.takenAt && interval.Loan != nodeapi.LoanNone {
+		return
+	}
+	if o.hasReturned {
+		o.cancelCut()
+	}
+	o.startAt = 0
+	if interval.Loan == nodeapi.LoanStarting {
+		o.startAt = monotime.Never
+	}
+}
+
+// loanStart gives the messages the mark of a take's start, which the source does not know. A backlog from before the take gets none.
+type loanStart struct {
+	mark nodeapi.Mark
+	// arrivalAt is the earliest time at which a message with mark may have been due at this gateway.
+	arrivalAt monotime.Time
+}
+
+func (s *loanStart) configure(now monotime.Time, env *pipeline.Environment, interval nodeapi.OutputInterval) {
+	if interval.Loan != nodeapi.LoanNone && interval.Start > s.mark {
+		s.mark = interval.Start
+		s.arrivalAt = min(now, env.Clock.ConvertToLocal(now, time.Unix(0, int64(s.mark))))
+	}
+}
+
+func (s *loanStart) raiseMark(marks *pipeline.MarkReader) {
+	if marks.Mark < s.mark && marks.UndelayedArrival >= s.arrivalAt.Add(-plan.MaxLateness) {
+		marks.Mark = s.mark
+	}
+}
+
+// cancelCut makes o pending again, for the next take of its stream.
+func (o *Interval) cancelCut() {
+	o.CutRank = 0
+	o.dueAt = 0
+	o.returnAt = 0
+	o.hasReturned = false
+}
+
+// followCut runs before the playout buffer releases the messages of a step.
+func (r *Receiver) followCut(now monotime.Time) {
+	cut := r.forwarder.GetCut()
+	if cut.DecidedAt == r.followedCutAt || r.forwarder.IsCutPending() {
+		return
+	}
+	inAt := r.findInPoint(cut.AccessPoint)
+	mayArrive := r.position.GetSequence() <= cut.AccessPoint.Sequence+maxInPointDistance && now.Sub(cut.DecidedAt) < plan.MaxGap
+	if inAt == monotime.Never && cut.AccessPoint.Epoch != 0 && (mayArrive || r.env.IsHeld) {
+		return
+	}
+	r.followedCutAt = cut.DecidedAt
+	if inAt != monotime.Never && !cut.WasReceived { // The new playout clock may still remove the backlog with which it has started.
+		inAt = inAt.Add(-now.Sub(cut.AnnouncedAt))
+	}
+	var startAt monotime.Time
+	if inAt != monotime.Never {
+		startAt = inAt.Add(-spliceMargin / 2)
+	}
+	for _, output := range r.ListOutputs() {
+		output.outPoint = nil
+		output.startAt = min(output.startAt, startAt)
+		if inAt != monotime.Never && output.Access == schedule.AccessDisplaced {
+			output.spliceRivals(inAt)
+		}
+	}
+}
+
+// findInPoint returns the playout time of the first stored message from packet id on at which a decoder can start, or monotime.Never.
+func (r *Receiver) findInPoint(id wire.PacketID) monotime.Time {
+	for message, dueAt := range r.playout.IterateMessages() {
+		if message.Position.Epoch == uint32(id.Epoch) && message.Position.GetSequence() >= id.Sequence && mpegts.HasInPoint(message.Data) {
+			return dueAt
+		}
+	}
+	return monotime.Never
+}
+
+// spliceRivals makes o start at the access point that is due at inAt, and the other streams at its address end before that.
+func (o *Interval) spliceRivals(inAt monotime.Time) {
+	o.inPoint = new(mpegts.InPoint)
+	o.inPointEnd = inAt.Add(2 * plan.MaxGap) // the longest backlog, and then the longest wait for a unit of each PID
+	for _, rival := range o.Rivals {
+		if rival.IsOver || !o.SharesAddress(rival) {
+			continue
+		}
+		leaving := rival.Owner
+		leaving.outPoint = new(mpegts.OutPoint)
+		leaving.outPointEnd = o.inPointEnd
+		leaving.outEpoch = leaving.receiver.position.Epoch
+		for message, dueAt := range leaving.receiver.playout.IterateMessages() {
+			if message.Position.Epoch == leaving.outEpoch && dueAt <= inAt.Add(-spliceMargin) {
+				leaving.outPoint.ScanMessage(message.Position.Offset, message.Data)
+			}
+		}
+		if leaving.phase == nodeapi.LoanReturning && leaving.returnAt == 0 {
+			leaving.returnAt = inAt.Add(-spliceMargin / 2)
+		}
+	}
+}
+
+// returnLoans ends the lent intervals of outputs that have played out. It returns when the next one will have.
+func (r *Receiver) returnLoans(now monotime.Time, outputs []*Interval) monotime.Time {
+	deadline := monotime.Never
+	for _, output := range outputs {
+		if output.hasReturned || output.phase == nodeapi.LoanNone {
+			continue
+		}
+		if output.phase == nodeapi.LoanReturning && output.returnAt == 0 && output.followRivalCuts(now) {
+			output.returnAt = max(now, r.playout.GetLatestPlayoutTime())
+		}
+		hasHolderCut, hasHolderReturned := output.site.getHolderProgress()
+		isDue := output.returnAt != 0 && now >= output.returnAt
+		switch {
+		case hasHolderReturned, isDue && !hasHolderCut && output.phase == nodeapi.LoanReturning:
+			output.hasReturned = true
+			output.IsOver = true
+			output.Backlog.Clear()
+			r.set.schedules.Reconcile()
+		case isDue && output.phase != nodeapi.LoanReturning:
+			output.cancelCut()
+			r.set.schedules.Reconcile()
+		case output.returnAt > now:
+			deadline = min(deadline, output.returnAt)
+		}
+	}
+	return deadline
+}
+
+// followRivalCuts reports whether each other stream at the address of o has followed its cut, if it has one to make.
+func (o *Interval) followRivalCuts(now monotime.Time) (areFollowed bool) {
+	areFollowed = true
+	for _, rival := range o.Rivals {
+		if r := rival.Owner.receiver; !rival.IsOver {
+			r.followCut(now)
+			areFollowed = areFollowed && !r.forwarder.IsCutPending() && r.forwarder.GetCut().DecidedAt == r.followedCutAt
+		}
+	}
+	return areFollowed
+}
+
+// getHolderProgress tells a standby what its partner has claimed of the takes of s, which may be nil. The standby
+// returns the outputs together with the holder, because the next stream's lease may be at either gateway.
+func (s *siteOutputs) getHolderProgress() (hasCut, hasReturned bool) {
+	if s == nil || !s.isHeldByPartner() {
+		return false, false
+	}
+	claimed, sum := s.lease.GetPartnerClaim().ClockOffset, sumTakeRanks(s.outputs)
+	return claimed == sum && s.lease.HasCurrentClaim(), claimed == ^sum
+}
+
+func hasReturned(output *Interval) bool { return output.hasReturned }
+
+// spliceMessages returns what the points of o leave of messages, which it does not modify.
+func (o *Interval) spliceMessages(now monotime.Time, messages []playout.Message) (spliced []playout.Message) {
+	if now >= o.inPointEnd {
+		o.inPoint = nil
+	}
+	if now >= o.outPointEnd {
+		o.outPoint = nil
+	}
+	for _, message := range messages {
+		if o.outPoint != nil && message.Position.Epoch == o.outEpoch {
+			message.Data = o.outPoint.FilterMessage(message.Position.Offset, message.Data)
+		}
+		if o.inPoint != nil {
+			message.Data = o.inPoint.FilterMessage(message.Data)
+		}
+		if message.Data != nil {
+			spliced = append(spliced, message)
+		}
+	}
+	return spliced
+}
