@@ -77,6 +77,17 @@ At 200 Mbit/s the output's gateway moves 0.58 to 0.61 Gbit/s for each core, agai
 Of 510 more samples in a profile, 240 are in the scheduler, 120 in stack growth and most others in more and smaller sends. Bursts of 1.2 ms need a wake-up each, which is the price of the even spacing.
 A worker that waits for the timer itself, and so keeps its stack, gave 0.52, 0.54 and 0.59 against 0.50, 0.58 and 0.57 in alternating runs. That is no gain, so it was dropped. At 20 Mbit/s both builds have 0.20 to 0.23.
 
+## Moves at cluster version 3
+
+Measured with tables 20 ms apart and a latency of 500 ms, a move to or from the site's key lost or repeated those 20 ms in 6 of 16 orders. A move straight to the partner's key lost 485 to 525 ms,
+because the first gateway dropped its buffer. That move now has a start at the partner, in the table format of `dbaeebd`, and the first gateway sends up to it. It is exact unless the partner's table is later than the source's.
+
+| Option for the rest | Verdict |
+| --- | --- |
+| Restore the query and the deferred move | About 500 lines for the duration of one upgrade, with the restart faults that this design removed |
+| Record the move once every node is upgraded | After a rollback, the two gateways would send the output under different leases |
+| Refuse the move | It breaks a documented command, and an old leader would still accept it |
+
 ## Size
 
 Without tests, the packages `gateway`, `input`, `output`, `pipeline`, `schedule` and `driver` have 6,400 lines, against 5,700 in the one package of `dbaeebd`. The four deleted files had 506, and their replacement has about 280.

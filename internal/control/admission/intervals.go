@@ -50,7 +50,8 @@ func (in Input) findPreviousKey(previous, stream *state.Stream, key, url string)
 	siteID := findSiteID(graph, key)
 	for _, candidate := range append([]string{key}, in.listSiteKeys(key)...) {
 		sharesGateway := candidate == key || candidate == siteID || key == siteID
-		if slices.Contains(previous.Spec.Outputs[candidate], url) && (sharesGateway || !slices.Contains(stream.Spec.Outputs[candidate], url)) {
+		isMoved := in.State.HasClusterVersion(nodeapi.ClusterVersion4) && !slices.Contains(stream.Spec.Outputs[candidate], url)
+		if slices.Contains(previous.Spec.Outputs[candidate], url) && (sharesGateway || isMoved) {
 			return candidate, true
 		}
 	}

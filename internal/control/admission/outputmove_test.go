@@ -80,7 +80,11 @@ func TestURLUnderTheKeysOfBothGatewaysHasNoLease(t *testing.T) {
 func TestMoveNeedsClusterVersion4(t *testing.T) {
 	c := newMoveCluster(t, nodeapi.ClusterVersion3, movedURL)
 	a, b := c.setOutputs(map[string]api.URLList{"east-a": {movedURL}, "east-b": {}})
-	if a.Partner != nil || len(a.Output.Intervals)+len(b.Output.Intervals)+len(b.Output.PartnerURLs) > 0 {
+	interval := a.Output.Intervals[movedURL]
+	if a.Partner != nil || interval != (nodeapi.OutputInterval{Start: interval.Start}) || len(b.Output.Intervals) != 1 || len(b.Output.PartnerURLs) > 0 {
 		t.Errorf("the gateways have %+v and %+v, expected nothing that an earlier release would misread", a.Output, b.Output)
+	}
+	if start := c.BuildTable("west-a").Streams[0].LatestStart; start == 0 || interval.Start != start || b.Output.GetPartnerStart(movedURL) != start {
+		t.Errorf("the gateways have %+v and %+v, expected the start %d at both", a.Output, b.Output, start)
 	}
 }

@@ -100,7 +100,7 @@ func NewReceiver(now monotime.Time, owner *pipeline.Stream, set *Set, publishedC
 func (r *Receiver) Configure(now monotime.Time, entry *nodeapi.Stream) {
 	r.info.Mode = entry.Output.Mode
 	r.info.Position = &r.position
-	r.configureOutputs(now, entry.Output, entry.Partner)
+	r.configureOutputs(now, r.keepTransferredURLs(now, entry.Output), entry.Partner)
 	r.Recorder.Configure(now, r.env.Options.History, entry, recording.Restart{IsResumed: r.isResumed, HasMessages: r.playout.Len() > 0})
 	if entry.Input != nil && r.stream.IsOnAir() && r.env.IsInFirstTable(entry) { // the engine reports a restart only to the other sites
 		r.notifyOutputs(now, driver.EventSourceRestart)
@@ -154,7 +154,7 @@ func (r *Receiver) configureIntervals(now monotime.Time, entry *nodeapi.Output) 
 		output.IsOver = r.stream.HasEnded && (output.IsOver || r.drain.isComplete || isEmpty)
 		output.IsOver = output.IsOver || output.isIdle()
 		output.takenAt = interval.TakenAt
-		r.marks.LatestStart = max(r.marks.LatestStart, output.start, interval.Move.At)
+		r.marks.LatestStart = max(r.marks.LatestStart, output.start, interval.Move.At, output.transfer.partnerStart)
 		r.configureTake(now, output, interval.GetRank(), entry.Latency)
 	}
 }
@@ -407,7 +407,11 @@ func (r *Receiver) step(now monotime.Time) (deadline monotime.Time) {
 	}
 	deadline = min(deadline, r.cutTakes(now, r.timedOutputs, len(r.batch) > 0))
 	for _, output := range r.timedOutputs {
-		deadline = min(deadline, r.writeBatch(now, output, r.batch))
+		if output.transfer.partnerStart != 0 {
+			deadline = min(deadline, r.writeTransferredBatch(now, output, r.batch))
+		} else {
+			deadline = min(deadline, r.writeBatch(now, output, r.batch))
+		}
 	}
 	for _, output := range r.directOutputs {
 		deadline = min(deadline, r.writeBatch(now, output, nil))

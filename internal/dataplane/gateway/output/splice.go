@@ -29,7 +29,8 @@ type loanState struct {
 	// A lent interval does not cut before startAt, which is monotime.Never until the stream's cut is known.
 	startAt monotime.Time
 	// returnAt is when a lent interval ends. It is zero until the cut of its successor is known.
-	returnAt    monotime.Time
+	returnAt monotime.Time
+	// hasReturned is set from then on, and also from the end of a transfer.
 	hasReturned bool
 	// Each point applies until its time. outEpoch is that of the messages that outPoint has scanned.
 	inPoint                 *mpegts.InPoint
