@@ -56,7 +56,7 @@ Of 1,200 schedules with takes, 20 failed after the first fixes.
 | --- | --- |
 | A taker that the site already received aired its backlog from before the take, after an outage of the site | The receiver marks messages by their undelayed arrival, and the loan starts at that mark |
 | The two gateways of a pair returned the outputs at different times, with one stream's lease at each | The standby returns when the holder claims that it has |
-| A gateway left the owner while its partner, whose table was late, still got that stream from it | It cuts after that child |
+| A gateway left the owner while its partner, whose table was late, still got that stream from it | It cuts when that child reports its own cut. Waiting for the child to unsubscribe delayed 5 of 1,500 schedules by seconds, because a child keeps the old stream until the next one flows |
 | After a restart during a take, the owner aired until the taker's first message | An owner that has not been received yet starts as yielded |
 | A pair waited 1 s for the taker's lease if the partner had just failed | A lent output has never been sent without a lease, so the usual timeout applies |
 | A taker was deleted, and the site had not got the table | The end signal in the stream brings the owner back |

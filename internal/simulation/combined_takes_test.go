@@ -111,3 +111,23 @@ func (p *process) moveTakenOutput(site takenSite) {
 	p.sleepUntil(p.drawTime(p.random.IntN(2)) - drawElement(p.random, 0, 3*time.Second))
 	p.updateStream(site.owner, fmt.Sprint("move the output of ", from, " to ", site.id), api.StreamPatch{Outputs: urls})
 }
+
+func TestTakeSeedsThatFoundDefects(t *testing.T) {
+	for defect, seed := range map[string]uint64{
+		"a lent output's lease waits for a partner that has just failed": 28,
+		"a deleted taker keeps a site that lacks the table":              166,
+		"a taker airs its backlog from before the take":                  1102,
+		"a late table starts a take with the playout buffer":             510,
+		"the gateways of a pair return the outputs at different times":   1110,
+		"a gateway leaves a stream that its partner still needs":         1126,
+		"a gateway waits for a partner that has cut":                     187,
+		"two gateways wait for each other":                               985,
+		"the owner airs after a restart":                                 707,
+		"a silent owner delays the return":                               947,
+	} {
+		t.Run(defect, func(t *testing.T) {
+			t.Parallel()
+			runTakeSchedule(t, seed)
+		})
+	}
+}

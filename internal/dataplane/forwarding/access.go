@@ -81,7 +81,12 @@ func (s *Stream) knowsAccessPoint(now monotime.Time) bool {
 	return s.access.latest.Epoch != 0
 }
 
-func (s *Stream) receiveAccessQuery(now monotime.Time, peer *peer) {
+func (s *Stream) receiveAccessQuery(now monotime.Time, peer *peer, query wire.AccessQuery) {
+	if query.HasCut {
+		s.childCutAt = now
+		s.scheduleUpdate(now)
+		return
+	}
 	if !s.knowsAccessPoint(now) {
 		s.queryAccessPoint(now)
 		return

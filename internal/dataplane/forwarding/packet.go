@@ -109,8 +109,9 @@ func (e *Engine) receiveFrame(now monotime.Time, peer *peer, frames []byte) ([]b
 			stream.receiveAccessPoint(now, peer, point)
 		}
 	case wire.FrameAccessQuery:
-		if stream := e.streams[wire.ParseAccessQuery(frame).Stream]; stream != nil {
-			stream.receiveAccessQuery(now, peer)
+		query := wire.ParseAccessQuery(frame)
+		if stream := e.streams[query.Stream]; stream != nil {
+			stream.receiveAccessQuery(now, peer, query)
 		}
 	case wire.FrameRouted:
 		e.receiveRouted(now, peer, wire.ParseRouted(frame))

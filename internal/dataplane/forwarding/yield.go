@@ -35,6 +35,8 @@ type yieldState struct {
 	// cutRequestedAt is zero unless a cut is pending.
 	cutRequestedAt monotime.Time
 	cut            Cut
+	// childCutAt is when a child of a replaced stream last reported its own cut to this one.
+	childCutAt monotime.Time
 	// hasEndedAtSource is the latest value of SetEndedAtSource.
 	hasEndedAtSource bool
 }
@@ -82,9 +84,6 @@ func (s *Stream) updateYield(now monotime.Time) monotime.Time {
 	if isReplaced && !s.hasYielded && s.epoch != 0 {
 		s.yieldedAt = s.GetOutputID()
 	}
-	if next != nil && next.IsCutPending() { // It may wait for a child of this stream.
-		next.scheduleUpdate(now)
-	}
 	hadYielded := s.hasYielded
 	s.hasYielded = isReplaced || s.entry.IsIdle || (s.IsCutPending() && !s.isWanted && s.source == nil)
 	s.isWanted = !s.hasYielded
@@ -110,12 +109,15 @@ func (s *Stream) decideCut(now monotime.Time) monotime.Time {
 	waitEnd = min(waitEnd, s.findReplacedArrival().Add(maxReplacedSilence))
 	isRecent := point.Epoch != 0 && now.Sub(knownAt) <= plan.MaxGap && !s.precedesYield(point)
 	isDue := (isRecent && knownAt >= s.cutRequestedAt) || now >= waitEnd
-	// A gateway may feed its partner. It then cuts when that has left the replaced stream, or has asked for this one.
-	if slices.ContainsFunc(s.entry.ReplacedStreams, s.engine.isYieldDelayedByChild) {
+	// A gateway that feeds its partner cuts when that does, because the partner's table may be late.
+	switch {
+	case s.output != nil && s.childCutAt > max(s.cut.DecidedAt, s.cutRequestedAt.Add(-plan.MaxGap)), !s.isWanted && s.hasPrimaryChild():
+		isDue = true
+	case s.feedsReplacedStream(now):
 		waitEnd = s.cutRequestedAt.Add(nodeapi.MaxCutDelay)
 		isDue = now >= waitEnd
 	}
-	if !isDue && (s.isWanted || !s.hasPrimaryChild()) {
+	if !isDue {
 		return min(waitEnd, now.Add(accessQueryInterval))
 	}
 	s.cutRequestedAt = 0
@@ -125,7 +127,19 @@ func (s *Stream) decideCut(now monotime.Time) monotime.Time {
 		s.cut.AnnouncedAt = knownAt
 	}
 	s.wakeReplacedStreams(now)
+	s.reportCut(now)
 	return monotime.Never
+}
+
+// reportCut tells the parents of the replaced streams, of which only a gateway acts on it.
+func (s *Stream) reportCut(now monotime.Time) {
+	for _, number := range s.entry.ReplacedStreams {
+		if replaced := s.engine.streams[number]; replaced != nil {
+			for _, upstream := range replaced.upstreams {
+				upstream.peer.control.enqueue(now, wire.AccessQuery{Stream: s.number, HasCut: true}.Append(s.engine.sendBuffer[:0]))
+			}
+		}
+	}
 }
 
 // hasPrimaryChild reports whether a child that is not also a primary parent relies on this node's feed without a failure.
@@ -137,9 +151,13 @@ func (s *Stream) hasPrimaryChild() bool {
 	return slices.ContainsFunc(s.routes, func(r *route) bool { return slices.ContainsFunc(r.children, isDependent) })
 }
 
-func (e *Engine) isYieldDelayedByChild(number uint32) bool {
-	s := e.streams[number]
-	return s != nil && s.isWanted && s.source == nil && s.entry.YieldsTo != 0 && !s.entry.IsDeleted && s.hasPrimaryChild()
+// feedsReplacedStream reports whether a child gets a stream from this node that must yield to s.
+func (s *Stream) feedsReplacedStream(now monotime.Time) bool {
+	return slices.ContainsFunc(s.entry.ReplacedStreams, func(number uint32) bool {
+		replaced := s.engine.streams[number]
+		isFlowing := replaced != nil && now.Sub(replaced.receivedAt) < maxReplacedSilence
+		return isFlowing && replaced.entry.YieldsTo != 0 && !replaced.entry.IsDeleted && replaced.hasPrimaryChild()
+	})
 }
 
 // findReplacedArrival returns the latest arrival of a stream that this one replaces, other than one that has ended.

@@ -8,7 +8,7 @@ import (
 
 const (
 	accessPointSize = packetIDEnd + 2
-	accessQuerySize = frameHeaderSize + 4
+	accessQuerySize = frameHeaderSize + 5
 
 	// MaxAccessPointAge is the highest AccessPoint.Age, and that of a stream without access points.
 	MaxAccessPointAge = math.MaxUint16 * time.Millisecond
@@ -34,14 +34,17 @@ func ParseAccessPoint(frame []byte) AccessPoint {
 // AccessQuery asks a parent for an AccessPoint.
 type AccessQuery struct {
 	Stream uint32
+	// HasCut instead tells the parent of a stream that this one replaces that the sender has switched.
+	HasCut bool
 }
 
 // Append appends the encoded frame to buffer.
 func (q AccessQuery) Append(buffer []byte) []byte {
-	return binary.BigEndian.AppendUint32(appendFrameHeader(buffer, FrameAccessQuery, accessQuerySize), q.Stream)
+	buffer = binary.BigEndian.AppendUint32(appendFrameHeader(buffer, FrameAccessQuery, accessQuerySize), q.Stream)
+	return append(buffer, encodeBool(q.HasCut))
 }
 
 // ParseAccessQuery decodes an AccessQuery frame.
 func ParseAccessQuery(frame []byte) AccessQuery {
-	return AccessQuery{Stream: binary.BigEndian.Uint32(frame[frameHeaderSize:])}
+	return AccessQuery{Stream: binary.BigEndian.Uint32(frame[frameHeaderSize:]), HasCut: frame[accessQuerySize-1] != 0}
 }

@@ -26,7 +26,7 @@ var (
 		Position{Next: sampleID, NeedsConfirmation: true},
 		Synchronized{Next: sampleID},
 		AccessPoint{From: sampleID, Age: MaxAccessPointAge},
-		AccessQuery{Stream: 7},
+		AccessQuery{Stream: 7, HasCut: true},
 	}
 )
 
