@@ -61,6 +61,9 @@ Of 1,200 schedules with takes, 20 failed after the first fixes.
 | A pair waited 1 s for the taker's lease if the partner had just failed | A lent output has never been sent without a lease, so the usual timeout applies |
 | A taker was deleted, and the site had not got the table | The end signal in the stream brings the owner back |
 
+Two faults are open. If a release reaches only the gateway that gets the owner from its partner, that partner has no feed to give until it has the table (seed 1469). It could subscribe for its child, but both streams
+would then be on its circuit. And a deleted taker's second source gateway can publish after the first one's end signal, which makes the taker cut in again (seed 558).
+
 The oracle was wrong in two ways. It forbade the backlog of a stalled source, which every receiver gets, and it allowed no delay of the switch during a fault.
 
 ## Measurements

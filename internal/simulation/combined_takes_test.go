@@ -1,14 +1,17 @@
 package simulation
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/simulation/oracle"
 )
 
@@ -130,4 +133,29 @@ func TestTakeSeedsThatFoundDefects(t *testing.T) {
 			runTakeSchedule(t, seed)
 		})
 	}
+}
+
+// runTakeScheduleWithKnownBug expects one breach, whose text begins with prefix.
+func runTakeScheduleWithKnownBug(t *testing.T, seed uint64, prefix string) {
+	t.Parallel()
+	runCombinedChannels(t, seed, func(p *process) {
+		p.markKnownBug = func(violations []oracle.Violation) []oracle.Violation {
+			var symptom error
+			if len(violations) > 0 && violations[0].BreachCount == 1 && strings.HasPrefix(violations[0].String(), prefix) {
+				symptom = errors.New(violations[0].String())
+				violations = violations[1:]
+			}
+			knownbug.ExpectFailure(t, "takes", symptom)
+			return violations
+		}
+		p.runRegionalSwitch()
+	})
+}
+
+func TestReleaseThatReachesOneGatewayOfAPairCausesNoPause(t *testing.T) {
+	runTakeScheduleWithKnownBug(t, 1469, "gap: g0:10008 got p1#")
+}
+
+func TestDeletedTakerWithTwoSourceGatewaysStaysOffAir(t *testing.T) {
+	runTakeScheduleWithKnownBug(t, 558, "interleaved: g1:10003 got p3#")
 }

@@ -45,6 +45,8 @@ type combinedSchedule struct {
 	// highLatency is the highest latency that a create draws.
 	highLatency     time.Duration
 	managerFaultEnd time.Duration
+	// markKnownBug, if set, returns the violations that an open bug does not explain.
+	markKnownBug func([]oracle.Violation) []oracle.Violation
 }
 
 // process is one sequence of actions in a combinedSchedule.
@@ -187,6 +189,9 @@ func (s *combinedSchedule) checkRecord() {
 	s.t.Logf("%d messages were required, and %d delivered", result.RequiredCount, result.DeliveredCount)
 	for _, violation := range s.network.Violations() {
 		s.t.Error(violation)
+	}
+	if s.markKnownBug != nil {
+		result.Violations = s.markKnownBug(result.Violations)
 	}
 	for _, violation := range result.Violations {
 		s.t.Error(violation)
