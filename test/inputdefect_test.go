@@ -21,7 +21,7 @@ import (
 const editTime = 3 * time.Second
 
 // playTransportStream sends stream to address at the pace of its PCRs. edit may be nil.
-func playTransportStream(t *testing.T, address string, stream []byte, edit mpegtstest.Edit) {
+func playTransportStream(t testing.TB, address string, stream []byte, edit mpegtstest.Edit) {
 	connection := must.Get(net.Dial("udp", address))
 	var task sync.WaitGroup
 	t.Cleanup(task.Wait)
