@@ -10,7 +10,7 @@ import (
 // quorum. It answers with success once two managers have stored the records, or the only manager of its cluster.
 const HistoryPath = "/node/v1/history"
 
-// HistoryResponse is the answer to an upload. A manager of an earlier release sends no body.
+// HistoryResponse is the answer to an upload.
 type HistoryResponse struct {
 	// HasLostRecords tells that the managers lack records that they once confirmed. The node then uploads its open records again.
 	HasLostRecords bool `json:"lost_records,omitempty"`

@@ -4,6 +4,5 @@ const (
 	// InstalledTablePath is where a node gives a manager its table, as a snapshot Update. A relay omits its streams.
 	InstalledTablePath = "/node/v1/installed-table"
 	// InstalledStreamsPath is where a gateway gives a manager the entries of its table, as a []Stream.
-	// The build 78c6add has only this path, and omits the routes and the bookings that have not started.
 	InstalledStreamsPath = "/node/v1/installed-streams"
 )

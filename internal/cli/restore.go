@@ -131,7 +131,7 @@ func formatRestorePreview(preview manager.RestorePreview) string {
 	var text strings.Builder
 	if len(preview.Changes) > 0 {
 		text.WriteString("Changes on air when the managers start with this state:\n")
-	} else if len(preview.UnansweredGateways)+len(preview.OutdatedGateways)+len(preview.NodeChanges) == 0 {
+	} else if len(preview.UnansweredGateways)+len(preview.NodeChanges) == 0 {
 		text.WriteString("Nothing on air changes.\n")
 	}
 	for _, change := range preview.Changes {
@@ -154,9 +154,6 @@ func formatRestorePreview(preview manager.RestorePreview) string {
 	}
 	if preview.LacksStoredState {
 		text.WriteString("The changes of bookings that no gateway has yet are unknown, because this manager has no readable state.\n")
-	}
-	if len(preview.OutdatedGateways) > 0 {
-		fmt.Fprintf(&text, "Only the streams' settings were compared at these gateways, because their build reports no paths: %s\n", formatIDList(preview.OutdatedGateways))
 	}
 	if len(preview.UnansweredGateways) > 0 {
 		fmt.Fprintf(&text, "The changes at these gateways are unknown, because they did not answer: %s\n", formatIDList(preview.UnansweredGateways))

@@ -50,23 +50,6 @@ type upgradePlan struct {
 	isLoaded bool
 }
 
-func newPlanForOlderRelease(commit string) upgradePlan {
-	return upgradePlan{
-		commit:       commit,
-		firstNodes:   nodeSet{"manager-1 manager-2", "chi", "studio-a east-b", false},
-		lastNodes:    nodeSet{"manager-3", "nyc dfw", "studio-b east-a", true},
-		killedRelays: []string{"dfw", "chi"},
-	}
-}
-
-func TestReleasedBuildIsUpgradedAndRolledBackOnAir(t *testing.T) {
-	runUpgradeAndRollback(t, newPlanForOlderRelease("79b422b"))
-}
-
-func TestClusterVersion2IsUpgradedAndRolledBackOnAir(t *testing.T) {
-	runUpgradeAndRollback(t, newPlanForOlderRelease("78c6add"))
-}
-
 // Each link but nyc:dfw joins a node of each set, so the two orders give it both pairs of builds.
 var (
 	nodesWithChi = nodeSet{"manager-1 manager-2", "chi", "studio-a east-a", true}

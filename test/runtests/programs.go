@@ -20,8 +20,6 @@ const (
 // A value is a script of that package and its arguments, without the output path.
 var upgradeBuilds = map[string][]string{
 	"TREECAST_NEXT_BINARY":    {"testdata/bin/build-next-release"},
-	"TREECAST_BINARY_79b422b": {"testdata/bin/build-commit", "79b422b"},
-	"TREECAST_BINARY_78c6add": {"testdata/bin/build-commit", "78c6add"},
 	"TREECAST_BINARY_dbaeebd": {"testdata/bin/build-commit", "dbaeebd"},
 }
 

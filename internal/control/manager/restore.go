@@ -28,8 +28,6 @@ type RestorePreview struct {
 	tablediff.Preview
 	// UnansweredGateways holds the gateways whose changes are unknown.
 	UnansweredGateways []string `json:"unanswered_gateways,omitempty"`
-	// OutdatedGateways holds the gateways whose build reports neither links nor routes.
-	OutdatedGateways []string `json:"outdated_gateways,omitempty"`
 	// LacksStoredState is true if the bookings that no gateway has yet could not be compared.
 	LacksStoredState bool `json:"lacks_stored_state,omitempty"`
 	// LoweredClusterVersion is the state's cluster version if that is below the stored one, or below this build's if LacksStoredState.
@@ -57,12 +55,8 @@ func PreviewRestore(ctx context.Context, restored, stored *state.State, credenti
 		network.Relays = fetchFromNodes[nodeapi.Update](ctx, credentials, nodeapi.InstalledTablePath, relays)
 	})
 	network.Gateways = fetchFromNodes[nodeapi.Update](ctx, credentials, nodeapi.InstalledTablePath, gateways)
-	maps.DeleteFunc(gateways, func(id, _ string) bool { return network.Gateways[id].Snapshot })
-	outdated := fetchFromNodes[[]nodeapi.Stream](ctx, credentials, nodeapi.InstalledStreamsPath, gateways)
 	for _, id := range slices.Sorted(maps.Keys(gateways)) {
-		if entries, hasAnswered := outdated[id]; hasAnswered {
-			network.Gateways[id], preview.OutdatedGateways = nodeapi.Update{Streams: entries}, append(preview.OutdatedGateways, id)
-		} else {
+		if !network.Gateways[id].Snapshot {
 			preview.UnansweredGateways = append(preview.UnansweredGateways, id)
 		}
 	}

@@ -16,7 +16,6 @@ import (
 // Network is what is known of the running network.
 type Network struct {
 	// Gateways and Relays hold the snapshot of each node that has answered, by id. Those of relays need no streams.
-	// That of a gateway with an earlier build has only the streams that are on air, and Snapshot is false.
 	Gateways, Relays map[string]nodeapi.Update
 	// Stored is the managers' latest known state. It supplies the bookings that the gateways lack.
 	Stored *state.State
@@ -39,7 +38,6 @@ func (n Network) PreviewState(now time.Time, next *state.State) Preview {
 
 	tables := maps.Collect(maps.All(n.Relays))
 	maps.Copy(tables, n.Gateways)
-	maps.DeleteFunc(tables, func(_ string, installed nodeapi.Update) bool { return !installed.Snapshot })
 	for _, id := range slices.Sorted(maps.Keys(tables)) {
 		for _, effect := range compareSettings(tables[id], next.ViewTable(id).BuildSettings()) {
 			preview.NodeChanges = append(preview.NodeChanges, NodeChange{id, effect})
@@ -54,11 +52,10 @@ func (n Network) PreviewState(now time.Time, next *state.State) Preview {
 
 // listEntries returns the stored bookings that a gateway does not report, followed by its entries, which supersede those with their ids.
 func (n Network) listEntries(now time.Time, gatewayID string) []nodeapi.Stream {
-	installed := n.Gateways[gatewayID]
 	unreported := slices.DeleteFunc(n.Stored.ListBookedEntries(gatewayID), func(entry nodeapi.Stream) bool {
-		return entry.IsDeleted || !entry.StartAt.After(now) || (installed.Snapshot && n.Stored.FindStream(entry.ID).IsInTables())
+		return entry.IsDeleted || !entry.StartAt.After(now) || n.Stored.FindStream(entry.ID).IsInTables()
 	})
-	return append(unreported, installed.Streams...)
+	return append(unreported, n.Gateways[gatewayID].Streams...)
 }
 
 // listMissingLinks returns the links of graph that the table of one of their ends lacks, or has with another address.

@@ -3,9 +3,7 @@ package agent
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -19,7 +17,7 @@ func (a *Agent) UploadHistory(ctx context.Context, records []nodeapi.HistoryReco
 		return response, err
 	}
 	defer body.Close()
-	if err := json.NewDecoder(body).Decode(&response); err != nil && !errors.Is(err, io.EOF) {
+	if err := json.NewDecoder(body).Decode(&response); err != nil {
 		return response, fmt.Errorf("decode the response to an upload: %w", err)
 	}
 	return response, nil

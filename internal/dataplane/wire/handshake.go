@@ -10,9 +10,12 @@ import (
 // VersionRange is the protocol versions that a node supports.
 type VersionRange struct{ Min, Max uint8 }
 
+// minVersion is the highest version of dbaeebd, the oldest release that can run beside this one.
+const minVersion = 4
+
 // GetSupportedVersions returns the range of this binary. A release that adds a frame
 // type or a field raises Max, and keeps Min at or below the Max of the previous release.
-func GetSupportedVersions() VersionRange { return VersionRange{Min: Format, Max: PaddingVersion} }
+func GetSupportedVersions() VersionRange { return VersionRange{Min: minVersion, Max: PaddingVersion} }
 
 // Negotiate returns the highest version that both r and peer contain.
 func (r VersionRange) Negotiate(peer VersionRange) (uint8, error) {

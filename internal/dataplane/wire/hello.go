@@ -2,7 +2,6 @@ package wire
 
 import (
 	"encoding/binary"
-	"math"
 )
 
 // HelloSize is the size of an encoded Hello with the zero Load, which is not sent.
@@ -48,8 +47,9 @@ func (h Hello) Append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint16(buffer, h.LargestSent)
 	buffer = binary.BigEndian.AppendUint32(buffer, h.Timestamp)
 	buffer = binary.BigEndian.AppendUint32(buffer, h.Echo)
-	// Version 3 has no Load, but a flag that stops all standby feeds.
-	if buffer = append(buffer, encodeBool(h.IsIdle), h.IntervalMs, encodeBool(h.Load.YieldedFeedRank > 0)); hasLoad {
+	const unused = 0
+	buffer = append(buffer, encodeBool(h.IsIdle), h.IntervalMs, unused)
+	if hasLoad {
 		return h.Load.append(buffer)
 	}
 	return buffer
@@ -58,7 +58,7 @@ func (h Hello) Append(buffer []byte) []byte {
 // ParseHello decodes a Hello frame.
 func ParseHello(frame []byte) Hello {
 	fields := frame[frameHeaderSize:]
-	load := Load{YieldedFeedRank: min(fields[16], 1) * math.MaxUint8}
+	var load Load
 	if binary.BigEndian.Uint16(frame[1:]) >= HelloSize-frameHeaderSize+loadSize {
 		load = parseLoad(frame[HelloSize:])
 	}

@@ -13,7 +13,7 @@ type Marker struct {
 	Generation uint32
 	// Serial numbers the source's markers, so that a node forwards each once.
 	Serial uint64
-	// IsLate is set if the marker has crossed a link on which the stream has a backlog. It selects FrameLateMarker, which version 3 skips.
+	// IsLate is set if the marker has crossed a link on which the stream has a backlog. It selects FrameLateMarker.
 	IsLate bool
 }
 

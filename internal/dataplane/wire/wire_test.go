@@ -3,7 +3,6 @@ package wire
 import (
 	"bytes"
 	"errors"
-	"math"
 	"reflect"
 	"slices"
 	"testing"
@@ -75,15 +74,19 @@ func resizeFrame(frame []byte, sizeChange int) []byte {
 	return append(append(appendFrameHeader(nil, FrameType(frame[0]), size), frame[frameHeaderSize:]...), "trailing"...)[:size]
 }
 
-func TestHelloCarriesTheLoadToBothVersions(t *testing.T) {
+func TestHelloCarriesTheLoad(t *testing.T) {
 	hello := Hello{Load: Load{LagMs: 30, YieldedFeedRank: 20, MinPrecedence: NewPrecedence(-1, 5)}}
 	frame := hello.Append(nil)
 	if actual := ParseHello(frame); actual != hello {
 		t.Errorf("parsed %+v, expected %+v", actual, hello)
 	}
-	appendFrameHeader(frame[:0], FrameHello, HelloSize) // what remains is a hello of version 3, with padding
-	if actual, expected := ParseHello(frame).Load, (Load{YieldedFeedRank: math.MaxUint8}); actual != expected {
-		t.Errorf("the fields of version 3 give %+v, expected %+v", actual, expected)
+}
+
+func TestOnlyThePreviousReleaseSharesAVersion(t *testing.T) {
+	for maxVersion, isShared := range map[uint8]bool{3: false, 4: true} {
+		if _, err := GetSupportedVersions().Negotiate(VersionRange{Min: Format, Max: maxVersion}); (err == nil) != isShared {
+			t.Errorf("with a peer of versions %d to %d the error is %v", Format, maxVersion, err)
+		}
 	}
 }
 

@@ -13,8 +13,7 @@ import (
 // reassembler joins the packets of one connection into messages. A sender
 // uses several packets for a message that exceeds the negotiated segment size.
 type reassembler struct {
-	nextSequence  circular.Number
-	messageNumber uint32
+	nextSequence circular.Number
 	// partial holds the payloads of the first partialCount packets of a message.
 	partial      []byte
 	partialCount uint64
@@ -30,15 +29,14 @@ func (r *reassembler) addPacket(header *packet.PacketHeader, payload []byte) (me
 	lostCount = uint64(header.PacketSequenceNumber.Distance(r.nextSequence))
 	r.nextSequence = header.PacketSequenceNumber.Inc()
 	position := header.PacketPositionFlag
-	// A gateway of build 79b422b sets the flag "first" in every packet of a message.
-	isContinued := r.partialCount > 0 && header.MessageNumber == r.messageNumber
-	isFirst := !isContinued && (position == packet.FirstPacket || position == packet.SinglePacket)
+	isFirst := position == packet.FirstPacket || position == packet.SinglePacket
 	isLast := position == packet.LastPacket || position == packet.SinglePacket
-	if r.messageNumber = header.MessageNumber; !isLast {
+	if !isLast {
 		r.fragmentSize = len(payload)
 	} else if header.Rebuilt && r.fragmentSize > 0 {
-		// Error correction recovers neither the position nor the message number, of which 0 is reserved.
-		isFirst, isLast, r.messageNumber = r.partialCount == 0 && lostCount == 0 && !r.isDiscarding, len(payload) < r.fragmentSize, 0
+		// Error correction does not recover the position.
+		isFirst = r.partialCount == 0 && lostCount == 0 && !r.isDiscarding
+		isLast = len(payload) < r.fragmentSize
 	}
 	if lostCount > 0 || isFirst || len(r.partial)+len(payload) > api.MaxMessageSize {
 		lostCount += r.reset()
