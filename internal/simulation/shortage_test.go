@@ -101,20 +101,27 @@ func (s *overloadSchedule) addHosts(hostCount int, rateScale float64) {
 	s.logStep("normal: %v, latency %v", s.normalTraffic, s.normalLatency)
 }
 
-func TestOverloadSchedules(t *testing.T) {
-	runSeeds(t, *overloadScheduleCount, func(t *testing.T, seed uint64) { checkPromises(t, runOverloadSchedule(t, seed)) })
-}
+func TestOverloadSchedules(t *testing.T) { runSeeds(t, *overloadScheduleCount, checkOverloadSchedule) }
 
 func TestOverloadSeedsThatFoundDefects(t *testing.T) {
 	t.Parallel()
-	checkPromises(t, runOverloadSchedule(t, 34))  // a catch-up that becomes urgent loses its queued repairs
-	checkPromises(t, runOverloadSchedule(t, 576)) // repeated requests make a third of a long repair duplicates
-	checkPromises(t, runOverloadSchedule(t, 721)) // deferred streams return too slowly after a stall
+	checkOverloadSchedule(t, 34)  // a catch-up that becomes urgent loses its queued repairs
+	checkOverloadSchedule(t, 576) // repeated requests make a third of a long repair duplicates
+	checkOverloadSchedule(t, 721) // deferred streams return too slowly after a stall
+}
+
+func checkOverloadSchedule(t *testing.T, seed uint64) {
+	for _, lacksPrivileges := range []bool{false, true} {
+		t.Run(fmt.Sprint("lacksPrivileges=", lacksPrivileges), func(t *testing.T) {
+			checkPromises(t, runOverloadSchedule(t, seed, lacksPrivileges))
+		})
+	}
 }
 
 // runOverloadSchedule checks I14: hosts that are 50 to 70% busy lose 30 to 100% of their CPU time for up to 1 s.
-func runOverloadSchedule(t *testing.T, seed uint64) *Network {
+func runOverloadSchedule(t *testing.T, seed uint64, lacksPrivileges bool) *Network {
 	s := startOverloadSchedule(t, seed, nil)
+	s.network.lacksPrivileges = lacksPrivileges
 	if s.random.IntN(2) == 0 {
 		s.fillLinks()
 	}

@@ -63,7 +63,6 @@ func TestOrderlyRestartKeepsTheEndOfAReleasedStream(t *testing.T) {
 		t.Run(firstTable, func(t *testing.T) {
 			p := newPair(t, latency)
 			p.send(rateBps/4, 2*latency, 1316)
-			p.advance(10 * tick)
 			p.changeStream(func(entry *nodeapi.Stream) { entry.IsDeleted = true })
 			var checkpoint pipeline.Checkpoint
 			p.receiver.gateway.env.Options.SaveCheckpoint = func(saved pipeline.Checkpoint) { checkpoint = saved }
