@@ -1,6 +1,8 @@
 package report
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
@@ -54,17 +56,23 @@ func (b builder) explainGap(affected receiver, interval history.Interval) Gap {
 	return gap
 }
 
-// countLongGaps counts the gaps above history.MaxGap by their cause.
+// countLongGaps counts the gaps above history.MaxGap by their cause. Beyond maxExplainedCount, one gap stands for several.
 func (b builder) countLongGaps() map[Cause]int {
-	counts := map[Cause]int{}
-	for _, affected := range b.receivers {
+	// A run with saturated hosts can have millions, and each takes about 100 µs.
+	const maxExplainedCount = 100_000
+	var gaps []history.LocalMaxGap
+	for _, key := range slices.Sorted(maps.Keys(b.receivers)) {
 		isCounted := map[history.Interval]bool{}
-		for _, gap := range affected.gaps {
+		for _, gap := range b.receivers[key].gaps {
 			if gap.Duration() > history.MaxGap && !isCounted[gap.Interval] {
 				isCounted[gap.Interval] = true
-				counts[b.explainGap(affected, gap.Interval).Cause]++
+				gaps = append(gaps, gap)
 			}
 		}
+	}
+	counts := map[Cause]int{}
+	for group := range slices.Chunk(gaps, 1+len(gaps)/maxExplainedCount) {
+		counts[b.explainGap(b.receivers[group[0].Subscription], group[0].Interval).Cause] += len(group)
 	}
 	return counts
 }
