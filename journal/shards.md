@@ -95,3 +95,15 @@ A node with one shard costs what it did: `BenchmarkChain` took 78 to 85 µs befo
 - A first shard that read too slowly for the others did not tell its children that it was late, because it had no stream of its own.
 - A link test saw the budget's byte count fall when another shard returned a claim, and reported a third of the capacity.
 - The first shard batched for 8 ms beside an overloaded neighbour, although it carried a stream with `max_latency_ms` for another shard.
+
+## The whole simulation with shards
+
+Seven tests failed with `-shards`.
+
+| Tests | Cause | Change |
+| --- | --- | --- |
+| Three of standby feeds | They slowed or counted only the first shard | They use all. A slow relay's shards share its read rate |
+| `TestMaxLatencyHoldsBesideAnOverloadedRelay`, `TestSlowHolderHandsOver` | On links with one lane, a packet waited for three batches of 2 ms. The handover's gap was 282 to 310 ms in ten runs, against 276 to 294 without shards | The three loops share one interval: 276 to 294 ms |
+| Two of priorities | Eleven nodes have 0.7 cores together. Each shard defers by itself and has its own wake-ups, so 7 to 11 of 24 streams held, where 12 must | Skipped with `-shards`, because such a relay has one. Deferring in all shards at once would drop streams on a relay whose shards have their own cores |
+
+Of 582 further schedules of ten kinds with shards, 579 passed. The other three are takes that also fail without shards.

@@ -27,7 +27,7 @@ func TuneRuntime() {
 
 // populateHugeHeap puts the next allocations on huge pages. An iteration starts with a cold TLB, and in a virtual machine each
 // miss on a small page costs several accesses to memory. The pages are taken before the node has links, and later faults get
-// small ones, because a huge one can stall the event loop. See journal/fixed-cost.md.
+// small ones, because a huge one can stall the event loop. See journal/cold-memory.md.
 func populateHugeHeap() {
 	previousPercent := debug.SetGCPercent(-1) // After a collection that finds the memory live, the runtime would release it.
 	memory := make([]byte, hugeHeapSize)

@@ -48,7 +48,7 @@ func newSlabAllocator() *slabAllocator {
 }
 
 // populateFirstSpares takes a relay's first page faults before it has a link, when slow ones do no harm. A relay
-// that needs more is busy, and saves more with huge pages than their faults cost. See journal/fixed-cost.md.
+// that needs more is busy, and saves more with huge pages than their faults cost. See journal/cold-memory.md.
 func (a *slabAllocator) populateFirstSpares() {
 	a.mapRegion(regionSize, unix.MADV_HUGEPAGE)
 	for ; a.spareCount < firstSpareCount; a.spareCount++ {
