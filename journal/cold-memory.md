@@ -35,7 +35,7 @@ Small changes were switches that each iteration drew at random.
 | Profile-guided optimization | +0.1% | -0.6% | No |
 | Log buffers in the order of their addresses | -0.6% | 0 | No |
 | No copy of a path after a narrow store | -0.2%, -0.7% | +0.2% | No |
-| Five cache lines of each output, not two | | -1.0%, -0.4% | No |
+| The probe's gap tracker and two new fields of a receiver in prefetched memory | | -1.5%, from profiles | Yes |
 | A loop with rare events waits for one before it sleeps out its interval, in `peers` | -1%, with 7% fewer wake-ups | 0 | No |
 
 Prefetching while sealing had [lost](fixed-cost.md#goroutines-beside-the-loop) by itself. The kernel's copies for one link evicted the branches of the next, so the scheduler still waited for memory.

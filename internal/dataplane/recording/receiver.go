@@ -39,11 +39,14 @@ func (m Message) getIngestTime() nodeapi.IngestTime {
 
 // Receiver records one stream as the outputs of a gateway get it. Call Configure before any other method.
 type Receiver struct {
+	// The fields before span.log are those that each message touches.
 	latest Message
 	// pendingCause is the cause of a discontinuity that follows latest.
 	pendingCause api.Cause
 	// lateness is the part of the current delay behind the playout time that incidents have covered.
 	lateness time.Duration
+	// hasYielded is set from RecordYield to the next message.
+	hasYielded bool
 	span
 
 	// baseline is the first message since the latest loss, which was number baselineCount.
@@ -52,8 +55,6 @@ type Receiver struct {
 	messagesPerPacket float64
 	isSuspended       bool
 	hasHadSpan        bool
-	// hasYielded is set from RecordYield to the next message.
-	hasYielded bool
 	// playsCheckpoint is set if the first span begins with the messages of the previous process.
 	playsCheckpoint bool
 }

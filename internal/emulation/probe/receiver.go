@@ -15,12 +15,13 @@ const maxLossCount = 1000
 type receiver struct {
 	set    *Set
 	stream uint32
-	record history.Reception
 	// isGapAnnounced is true if a discontinuity followed the latest message in order.
 	isGapAnnounced bool
 	isDelayed      bool
 	// replayLatency is the latency at record.LatestMaxGap.ReplayedAt.
 	replayLatency time.Duration
+	// record is last, because a gateway prefetches only the start of an output.
+	record history.Reception
 }
 
 func (r *receiver) receiveMessage(now monotime.Time, message []byte) {

@@ -22,7 +22,7 @@ import (
 )
 
 // endpointPrefetchSize is how much of an Input or Output a message is expected to touch.
-const endpointPrefetchSize = 2 * prefetch.LineSize
+const endpointPrefetchSize = 3 * prefetch.LineSize
 
 // Receiver moves one stream's messages from the engine to its outputs. It
 // implements forwarding.Sink and framing.Handler.
@@ -48,6 +48,7 @@ type Receiver struct {
 	start     nodeapi.Mark
 	resumedAt monotime.Time
 	marks     pipeline.MarkReader
+	loanStart loanStart
 	// onlyFlushes is set while a step has no playout to release and no output to open.
 	onlyFlushes bool
 	// openOutputs holds the handles of the open directOutputs. It starts in
@@ -80,7 +81,6 @@ type Receiver struct {
 	releasedMark nodeapi.Mark
 	// followedCutAt is forwarding.Cut.DecidedAt of the latest cut that the outputs have followed.
 	followedCutAt monotime.Time
-	loanStart     loanStart
 }
 
 // NewReceiver takes the number of packets that this gateway has already published, if it is the stream's source.
