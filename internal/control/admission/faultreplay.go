@@ -10,7 +10,10 @@ import (
 // loadLinkFaults returns the faults that earlier leaders have recorded in the event log.
 // A follower calls it for each read of its own state, so an event costs only its own element.
 func loadLinkFaults(current *state.State) *linkFaults {
-	faults := &linkFaults{faultHistory{}, faultHistory{}, faultHistory{}, faultHistory{}, churnTracker{links: faultHistory{}, nodes: faultHistory{}}}
+	faults := &linkFaults{
+		impairments: faultHistory{}, outages: faultHistory{}, degrades: faultHistory{}, circuitDegrades: faultHistory{},
+		churn: churnTracker{links: faultHistory{}, nodes: faultHistory{}},
+	}
 	var lastEventAt time.Time
 	for event := range current.IterateEvents() {
 		switch event.Kind {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -121,6 +122,10 @@ type linkFaults struct {
 	// circuitDegrades is the part of degrades that no overloaded node explains.
 	degrades, circuitDegrades faultHistory
 	churn                     churnTracker
+	// position and linkRevision are the newest that have been recorded. Concurrent assessments have
+	// older states and reports, or staged states, and one fault would otherwise count as several.
+	position     nodeapi.Position
+	linkRevision uint64
 }
 
 // assessStability sets the unstableLinks, flappingLinks, stalledLinks, bypassedLinks, failedLinks and churn of health.
@@ -143,14 +148,20 @@ func (m *Monitor) assessStability(now time.Time, health *Health, current *state.
 	if m.faults == nil {
 		m.faults = loadLinkFaults(current)
 	}
-	m.faults.outages.recordFaults(now, down, linkStableTime)
-	m.faults.outages.discountStalls(health)
-	m.faults.impairments.recordFaults(now, impaired, linkStableTime)
-	m.faults.degrades.recordFaults(now, degraded, linkStableTime)
-	m.faults.circuitDegrades.recordFaults(now, degradedCircuits, linkStableTime)
+	if position := current.Position(); position != state.PendingPosition && position.Compare(m.faults.position) >= 0 {
+		m.faults.position = position
+		m.faults.outages.recordFaults(now, down, linkStableTime)
+		m.faults.outages.discountStalls(health)
+	}
+	if health.linkRevision >= m.faults.linkRevision {
+		m.faults.linkRevision = health.linkRevision
+		m.faults.impairments.recordFaults(now, impaired, linkStableTime)
+		m.faults.degrades.recordFaults(now, degraded, linkStableTime)
+		m.faults.circuitDegrades.recordFaults(now, degradedCircuits, linkStableTime)
+		m.faults.churn.recordOutage(now, health)
+	}
 	health.stalledLinks = m.faults.outages.listIDs(func(r faultRecord) bool { return r.getLatest().isStall })
 	flapping := m.faults.outages.listIDs(faultRecord.isRecurring)
-	m.faults.churn.recordOutage(now, health)
 	health.churn = m.faults.churn.assessChurn(now, health.graph)
 	if health.churn.isActive() {
 		flapping = health.churn.avoidedLinks

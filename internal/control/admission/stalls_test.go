@@ -116,3 +116,18 @@ func TestDegradeAtANodeThatLacksCPUTimeGetsNoBypass(t *testing.T) {
 	c.runFor(15 * time.Second)
 	c.expectGenerations("s", api.StreamActive, 1)
 }
+
+func TestAssessmentsOfOlderStatesMakeNoLinkFlap(t *testing.T) {
+	c := newTransitCluster(t)
+	older := c.Clone()
+	c.down = []string{c.getStream("s").Plan.Primary["east"] + ":" + c.getPrimaryTransit("s")}
+	for range 10 {
+		c.runStep()
+		c.monitor.AssessHealth(c.now, older)
+	}
+	c.down = nil
+	c.runFor(5 * time.Second)
+	if generation := c.FindStream("s").LastGeneration; generation != 1 {
+		t.Errorf("generation %d after one outage of 1 s, expected 1", generation)
+	}
+}
