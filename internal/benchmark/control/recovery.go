@@ -58,7 +58,7 @@ func (b *benchmark) followRecovery(ctx context.Context, failedAt time.Time, affe
 				finishStream(id, recoveredAt)
 			}
 		}
-		if len(pending) < pendingCount {
+		if len(pending) < pendingCount && len(pending) > maxRefusalReadCount {
 			continue // Reads would add to the load of the replanning.
 		}
 		for _, id := range slices.Collect(maps.Keys(pending))[:min(len(pending), maxRefusalReadCount)] {

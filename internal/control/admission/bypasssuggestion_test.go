@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
@@ -81,5 +82,31 @@ func TestOutdatedBypassesOverbookNoArc(t *testing.T) {
 	}
 	if shortfalls := c.Ledger().ListShortfalls(); len(shortfalls) > 0 || keptCount == 0 || droppedCount == 0 {
 		t.Errorf("%d suggestions were kept and %d dropped with the shortfalls %v, expected some of each and none", keptCount, droppedCount, shortfalls)
+	}
+}
+
+func TestSumOfDetoursFollowsEveryState(t *testing.T) {
+	c, random := newChurningCluster(t), rand.New(rand.NewPCG(1, 1))
+	states := []*state.State{c.Clone()}
+	for index := range 30 {
+		id := c.ListStreams()[random.IntN(len(c.ListStreams()))].ID
+		if index%10 == 0 {
+			c.down = []string{c.getStream(id).Plan.Primary[c.FindStream(id).Spec.Receivers[0]]}
+		}
+		c.mustSubmit(admission.DeleteStream{ID: id})
+		c.mustSubmit(admission.CreateStream{ID: fmt.Sprint("t", random.Int()), Spec: c.newWideSpec(index % 5)})
+		c.runFor(500 * time.Millisecond)
+		states = append(states, c.Clone())
+		for _, current := range []*state.State{c.State, states[random.IntN(len(states))]} {
+			remaining := slices.Clone(current.SumStreamDetours())
+			for _, stream := range current.ListReservedStreams() {
+				for _, detour := range current.Outage().ListStreamDetours(state.ListReservedPlans(stream.Generations)) {
+					remaining[detour.Arc].PrimaryBps -= detour.PrimaryBps
+				}
+			}
+			if offset := slices.IndexFunc(remaining, func(r plan.ArcReservation) bool { return r.PrimaryBps != 0 }); offset >= 0 {
+				t.Fatalf("step %d: the sum exceeds the streams' detours by %+v", index, remaining[offset])
+			}
+		}
 	}
 }

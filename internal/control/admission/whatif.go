@@ -69,7 +69,7 @@ func predictArcs(current *state.State, failures []topology.FailureIndex) (arcs [
 	}
 	added, reserved := coverage.NewOutage(graph, addedIDs...), current.Outage().DegradeLedger(current.Ledger())
 	load := added.ListDetourLoad(reserved)
-	added.RecountDetourLoad(load, reserved, iterateStreamDetours(current, added, nil), func(plan.ArcReservation) bool { return true })
+	added.RecountDetourLoad(load, reserved, iterateStreamDetours(current, added), func(plan.ArcReservation) bool { return true })
 	arcs = []api.WhatIfArc{}
 	for _, detours := range load {
 		if added.BlocksArc(detours.Arc) {

@@ -100,6 +100,8 @@ type tracer struct {
 	unfed topology.NodeIndex
 	// nodeNumbers is nil unless the tracer has only one plan. It then holds, by node index, one more than the offset in its Nodes.
 	nodeNumbers []int32
+	// results is nil except in a suspectFinder. It is indexed by nodeNumbers.
+	results []suspects
 	// path holds the arcs of the last successful trace, from the receiver to the source.
 	path []topology.ArcIndex
 }
@@ -145,6 +147,9 @@ func (t *tracer) traceUpstreams(p *plan.Plan, index topology.NodeIndex, backupHo
 	for !p.IsAtSource(t.outage.graph, index) {
 		node := t.findNode(p, index)
 		if backupHops == 0 {
+			if t.isKnownToSurvive(index) {
+				return true
+			}
 			if t.crossArc(node.PrimaryArc, nil) {
 				index = t.outage.graph.Arc(node.PrimaryArc).From
 				continue
@@ -160,6 +165,15 @@ func (t *tracer) traceUpstreams(p *plan.Plan, index topology.NodeIndex, backupHo
 		index, backupHops = t.outage.graph.Arc(node.BackupArc).From, backupHops-1
 	}
 	return true
+}
+
+// isKnownToSurvive reports whether earlier traces show that the plan reaches a node under t.nextFailure.
+func (t *tracer) isKnownToSurvive(index topology.NodeIndex) bool {
+	if t.results == nil || t.nextFailure == topology.NoFailure {
+		return false
+	}
+	result := &t.results[t.nodeNumbers[index]]
+	return result.isReached && !slices.Contains(result.failures, t.nextFailure)
 }
 
 func (t *tracer) findNode(p *plan.Plan, index topology.NodeIndex) plan.Node {

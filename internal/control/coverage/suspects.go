@@ -13,8 +13,6 @@ type suspectFinder struct {
 	tracer
 	plan *plan.Plan
 	root plan.Root
-	// results is indexed by tracer.nodeNumbers.
-	results []suspects
 }
 
 // suspects includes every further failure under which the plan does not reach a node, if it reaches the node now.

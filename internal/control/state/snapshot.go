@@ -80,6 +80,7 @@ func ReadSnapshotInParallel(reader io.Reader, runTasks TaskRunner) (*State, io.R
 	if header.Topology == nil {
 		return s, rest, nil
 	}
+	s.detourSum = new(detourSumCache)
 	if s.graph, err = topology.NewGraph(*header.Topology); err != nil {
 		return nil, nil, fmt.Errorf("snapshot topology: %w", err)
 	}

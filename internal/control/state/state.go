@@ -39,6 +39,8 @@ type State struct {
 	// addresses indexes the addresses of streams. In a selection it also has the streams that are omitted.
 	addresses *addressIndex
 	events    eventLog
+	// detourSum is replaced together with graph.
+	detourSum *detourSumCache
 	// requestHashes is parallel to metadata.Requests. It saves a search the cache miss of each id.
 	requestHashes [][]uint32
 

@@ -45,6 +45,7 @@ func (s *State) applyTopology(command *Command) error {
 		return topologyConflict{fmt.Errorf("throughput_mbps is below the reservations: %w", err)}
 	}
 	s.graph, s.addresses = graph, buildAddressIndex(s.streams)
+	s.detourSum = new(detourSumCache)
 	s.metadata.TopologyVersion++
 	s.reindexDrains()
 	s.updateDeratings()
