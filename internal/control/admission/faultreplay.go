@@ -61,5 +61,6 @@ func (h faultHistory) replayEvent(event *api.Event, isActive bool, stableTime ti
 	}
 	if isActive || record.isActive {
 		h.observeFault(event.Time, event.Subject, isActive)
+		h[event.Subject].getLatest().isStall = event.Message == stallRecoveryMessage
 	}
 }

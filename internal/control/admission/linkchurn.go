@@ -63,7 +63,7 @@ func (t *churnTracker) recordOutage(now time.Time, health *Health) {
 		}
 	}
 	t.links.recordFaults(now, linkIDs, churnStableTime)
-	t.links.markStalls(health)
+	t.links.markStalls(health, linkStableTime)
 	t.nodes.recordFaults(now, nodeIDs, churnStableTime)
 }
 
@@ -172,6 +172,14 @@ func (h *Health) dampOutage(current *state.State) *state.State {
 		return current
 	}
 	return current.SelectOutage(h.churn.selectLastingIDs(current.Graph(), current.Outage()))
+}
+
+// awaitsStallingGateways reports whether only gateways delay a bypass during churn. Its replacement would wait for the same ones.
+func (h *Health) awaitsStallingGateways(stream *state.Stream, pendingIDs []string) bool {
+	return h.churn.isActive() && stream.Newest().Kind == state.Bypass && !slices.ContainsFunc(pendingIDs, func(id string) bool {
+		node, _ := h.graph.FindNode(id)
+		return h.graph.IsRelay(node)
+	})
 }
 
 // ListChurnWarnings tells that brief failures are being ignored, if they are.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 	"github.com/palomar-broadcast/treecast/internal/must"
@@ -192,5 +193,46 @@ func TestLastingFailureAmongRandomOnesGetsOneConfirmedBypass(t *testing.T) {
 		t.Errorf("the newest plan still uses %s", relay)
 	}
 	c.failRandomly(30*time.Second, func() {}, relay)
+	c.expectGenerations("new", api.StreamActive, 1, 2)
+}
+
+func TestFollowerAndNewLeaderKnowTheStallsBehindChurn(t *testing.T) {
+	c := newChurningCluster(t)
+	c.editReport = func(_ string, report *nodeapi.Report) bool {
+		report.StallAges = []time.Duration{0}
+		report.Links[0].DegradeReason = "peer-late"
+		return true
+	}
+	c.flapLinks(20 * time.Second)
+	if avoided := new(admission.Monitor).AssessHealth(c.now, c.State).SelectFailedLinks(c.State).ListAvoidedLinks(); len(avoided) > 0 {
+		t.Errorf("the exposures of a follower count %v as failed, expected no link", avoided)
+	}
+	before := slices.Clone(c.ListStreams())
+	c.replaceLeader()
+	c.flapLinks(10 * time.Second)
+	for _, stream := range before {
+		if generation := c.FindStream(stream.ID).LastGeneration; generation != stream.LastGeneration {
+			t.Errorf("stream %s has generation %d under the new leader, expected %d", stream.ID, generation, stream.LastGeneration)
+		}
+	}
+}
+
+func TestBypassWaitsForAStallingGatewayDuringChurn(t *testing.T) {
+	c := newChurningCluster(t)
+	c.failRandomly(15*time.Second, func() {})
+	c.createStreamDuringChurn("new")
+	c.failRandomly(time.Second, func() {})
+	installed := c.Position()
+	c.editReport = func(nodeID string, report *nodeapi.Report) bool {
+		if nodeID == c.siteIDs[20] {
+			report.Installed = installed
+		}
+		return true
+	}
+	relay := c.getStream("new").Plan.Primary[c.siteIDs[30]]
+	c.failRandomly(30*time.Second, func() {}, relay)
+	c.expectGenerations("new", api.StreamInstalling, 1, 2)
+	c.editReport = nil
+	c.failRandomly(5*time.Second, func() {}, relay)
 	c.expectGenerations("new", api.StreamActive, 1, 2)
 }

@@ -66,7 +66,7 @@ func (r recordOutage) describeChanges(in Input, outage *coverage.Outage) (events
 		events = append(events, r.describeFailure(in, id, detoured[id])...)
 	}
 	for _, id := range recoveredIDs {
-		events = append(events, describeRecovery(in, id, len(detoured[id]))...)
+		events = append(events, r.describeRecovery(in, id, len(detoured[id]))...)
 	}
 	return events
 }
@@ -99,10 +99,13 @@ func (r recordOutage) describeFailure(in Input, id string, detouredIDs []string)
 	return events
 }
 
-func describeRecovery(in Input, id string, detouredCount int) []api.Event {
+func (r recordOutage) describeRecovery(in Input, id string, detouredCount int) []api.Event {
 	events := []api.Event{in.newEvent(api.EventNodeUp, id, "a link to it is up again")}
 	if _, isLink := in.State.Graph().FindLink(id); isLink {
 		events[0] = in.newEvent(api.EventLinkUp, id, "up again")
+		if r.health.isExplainedByStall(id, in.Now) {
+			events[0].Message = stallRecoveryMessage
+		}
 	}
 	if detouredCount > 0 {
 		events = append(events, in.newEvent(api.EventReversion, id, "streams that return to their primary tree: %d", detouredCount))

@@ -83,19 +83,19 @@ func (h faultHistory) observeFault(now time.Time, id string, staysActive bool) {
 	h[id] = record
 }
 
-// markStalls marks the faults that a stall explains. A fault that outlasts reprotectionDelay has another cause.
-func (h faultHistory) markStalls(health *Health) {
+// markStalls marks the faults that a stall explains. A fault that lasts for maxDuration has another cause.
+func (h faultHistory) markStalls(health *Health, maxDuration time.Duration) {
 	for id, record := range h {
 		for index := range record.faults {
 			fault := &record.faults[index]
-			fault.isStall = fault.getDuration() < reprotectionDelay && (fault.isStall || health.isExplainedByStall(id, fault.startedAt))
+			fault.isStall = fault.getDuration() < maxDuration && (fault.isStall || health.isExplainedByStall(id, fault.startedAt))
 		}
 	}
 }
 
 // discountStalls is markStalls that forgets the marked faults once they have ended.
 func (h faultHistory) discountStalls(health *Health) {
-	h.markStalls(health)
+	h.markStalls(health, reprotectionDelay)
 	for id, record := range h {
 		latest := *record.getLatest()
 		record.faults = slices.DeleteFunc(record.faults, func(f fault) bool { return f.isStall && (!record.isActive || f != latest) })
@@ -173,6 +173,9 @@ func (m *Monitor) assessStability(now time.Time, health *Health, current *state.
 	health.flappingLinks = slices.Sorted(slices.Values(flapping))
 	health.bypassedLinks = mergeIDs(flapping, m.faults.circuitDegrades.listIDs(func(r faultRecord) bool { return r.hasLasted }))
 	health.failedLinks = mergeIDs(flapping, m.faults.degrades.listIDs(func(r faultRecord) bool { return r.hasLasted && r.isActive }))
+	if health.churn.isActive() {
+		health.failedLinks = health.bypassedLinks // The degrades of overloaded nodes change as often as the outages.
+	}
 }
 
 // listDegradedCircuits returns the ids of the degraded links whose ends both keep up. A bypass of any other could sustain an overload (I14).

@@ -17,6 +17,9 @@ import (
 // stallMargin is the longest time between a stall and the recording of an outage that it has caused, in either order.
 const stallMargin = ReportTimeout
 
+// stallRecoveryMessage is that of a link-up event. It tells the next leader, and the followers, what only the reports have shown.
+const stallRecoveryMessage = "up again after a stall of one of its ends"
+
 // hasLostAllLinks reports whether each of several links has gone down between two reports of a node.
 // That is how a stall of the host's network looks to a process that has kept running.
 func hasLostAllLinks(before, after []nodeapi.LinkState) bool {

@@ -46,12 +46,16 @@ func (v View) DescribeDrain(target string, startAt *time.Time) (api.Drain, error
 func (v View) BuildStatus() api.Status {
 	graph := v.State.Graph()
 	status := api.Status{AppliedIndex: v.State.Position().Index, TopologyVersion: v.State.TopologyVersion(), ClusterVersion: v.State.ClusterVersion()}
-	for _, stream := range v.State.ListStreams() {
+	streams := v.State.ListStreams()
+	isExposed := convertInParallel(streams, func(stream *state.Stream) bool {
+		return !stream.WaivesProtection() && len(v.State.ListExposedFailures(stream)) > 0
+	})
+	for index, stream := range streams {
 		status.StreamCount++
 		if !stream.IsActive {
 			status.InstallingStreamCount++
 		}
-		if !stream.WaivesProtection() && len(v.State.ListExposedFailures(stream)) > 0 {
+		if isExposed[index] {
 			status.ExposedStreamCount++
 		}
 	}
