@@ -109,6 +109,7 @@ linters:
             - "${base-path}/internal/dataplane/lease/**"
             - "${base-path}/internal/dataplane/link/**"
             - "${base-path}/internal/dataplane/linkmeter/**"
+            - "${base-path}/internal/dataplane/restoration/**"
             - "${base-path}/internal/dataplane/scheduler/**"
             - "${base-path}/internal/dataplane/streamlog/**"
             - "${base-path}/internal/dataplane/wire/**"
@@ -135,7 +136,7 @@ linters:
     paths: [node_modules, ^scratch/]
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(plan|topology|sealedtable|control/(state|tablefeed|planner|ledger|coverage|admission|verdict|alarm|certificate)|dataplane/(forwarding|lease|link|linkmeter|scheduler|streamlog|tablesync|wire))/
+        path-except: ^internal/(plan|topology|sealedtable|control/(state|tablefeed|planner|ledger|coverage|admission|verdict|alarm|certificate)|dataplane/(forwarding|lease|link|linkmeter|restoration|scheduler|streamlog|tablesync|wire))/
       - linters: [forbidigo, gocognit]
         path: _test\.go$
 

@@ -28,7 +28,7 @@ type Report struct {
 	// ShedStreams lists the streams that the node has stopped carrying for lack of CPU time.
 	ShedStreams []uint32 `json:"shed_streams,omitempty"`
 	// StarvingParents lists the keys of the links that are up, but over which a primary parent has sent
-	// no packet of some stream for 300 ms, while the node's detour delivers it.
+	// no packet of some stream for 500 ms, while the node's detour delivers it.
 	StarvingParents []string `json:"starving_parents,omitempty"`
 	// StallAges holds how long ago the node's recent stalls ended. Their effect on its links is no fault of the circuits.
 	StallAges []time.Duration `json:"stall_ages_ns,omitempty"`

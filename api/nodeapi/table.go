@@ -27,6 +27,8 @@ type Link struct {
 	BurstBytes    int `json:"burst_bytes,omitempty"`
 	OverheadBytes int `json:"overhead_bytes,omitempty"`
 	DSCP          int `json:"dscp,omitempty"`
+	// AllowsGrafts lets the link carry streams outside their plans, to restore them. It is false below cluster version 4.
+	AllowsGrafts bool `json:"allows_grafts,omitempty"`
 }
 
 // Key returns the link's key.

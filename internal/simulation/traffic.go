@@ -12,6 +12,8 @@ type Traffic struct {
 	DuplicateBytes uint64
 	// SocketDropCount counts the datagrams that found an overlay socket full, and InputDropCount those of inputs.
 	DetourCount, SocketDropCount, InputDropCount uint64
+	// QueryCount and GraftCount are those of forwarding.Counters.
+	QueryCount, GraftCount uint64
 }
 
 func (t Traffic) String() string {
@@ -39,6 +41,7 @@ func (n *node) collectTraffic() {
 		shard.engine.AddLinkCounters(links)
 	}
 	current := Traffic{DuplicateBytes: counters.DuplicateBytes, DetourCount: counters.DetourCount}
+	current.QueryCount, current.GraftCount = counters.QueryCount, counters.GraftCount
 	for _, status := range links {
 		current.SentBytes += status.SentPayloadBytes - status.SentFeedBytes + status.ResentBytes
 		current.FeedBytes += status.SentFeedBytes
@@ -50,5 +53,7 @@ func (n *node) collectTraffic() {
 	total.RepairBytes += current.RepairBytes - previous.RepairBytes
 	total.DuplicateBytes += current.DuplicateBytes - previous.DuplicateBytes
 	total.DetourCount += current.DetourCount - previous.DetourCount
+	total.QueryCount += current.QueryCount - previous.QueryCount
+	total.GraftCount += current.GraftCount - previous.GraftCount
 	n.collectedTraffic = current
 }

@@ -90,7 +90,7 @@ func (s *State) ListAffectedNodes(previous *State) (ids []string, affectsAll boo
 func (s *State) hasOtherLinks(previous *State) bool {
 	return s.metadata.Applied.Epoch != previous.metadata.Applied.Epoch || s.TopologyVersion() != previous.TopologyVersion() ||
 		s.ClusterVersion() != previous.ClusterVersion() || s.HasOtherRevocations(previous) || !slices.Equal(s.metadata.Deratings, previous.metadata.Deratings) ||
-		!slices.Equal(s.listDrainedGateways(), previous.listDrainedGateways())
+		!slices.Equal(s.listDrainedTargets(), previous.listDrainedTargets())
 }
 
 // diffStreams yields the two values of each stream whose table entries differ.

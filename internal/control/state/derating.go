@@ -67,6 +67,7 @@ func (s *State) computePacedBps(derating Derating) int64 {
 
 func (s *State) buildTableLink(arc topology.ArcIndex) nodeapi.Link {
 	link := s.graph.BuildTableLink(arc)
+	link.AllowsGrafts = s.allowsGrafts(arc)
 	if derating, found := s.FindDerating(arc); found {
 		link.CapacityBps = derating.PacedBps
 	}

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/palomar-broadcast/treecast/internal/dataplane/restoration"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/streamkey"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
@@ -37,6 +38,12 @@ type branch struct {
 	childNext uint64
 	// needsConfirmation is set while that position waits for a confirmation from further up.
 	needsConfirmation bool
+	// sentNotice is the latest notice to the peer in the current starvation.
+	sentNotice     restoration.Notice
+	graft          childGraft
+	hasGraftMarker bool
+	// plannedBps is what the link's ledger has for the branch's planned subscriptions.
+	plannedBps int64
 }
 
 // sentKeys counts the packets that have carried each payload key. Few may, because
@@ -68,14 +75,14 @@ func (s *Stream) findBranch(peer *peer) *branch {
 
 // openBranch starts sending at packet from, or at the newest packet if from is of another epoch.
 // A peer that has just missed the start of a new term gets all of it.
-func (s *Stream) openBranch(now monotime.Time, peer *peer, from wire.PacketID) {
+func (s *Stream) openBranch(now monotime.Time, peer *peer, from wire.PacketID, graft childGraft) *branch {
 	if s.epoch == 0 && from.Epoch != 0 {
 		s.startEpoch(now, from) // the subscription to the parent then starts there too
 	}
 	if s.epoch.Supersedes(from.Epoch) && s.log.Base() == 0 && now.Sub(s.epochStartedAt) <= plan.MaxGap {
 		from = s.getPacketID(0)
 	}
-	opened := &branch{stream: s, peer: peer}
+	opened := &branch{stream: s, peer: peer, graft: graft}
 	opened.flow.Sender = opened
 	opened.cursor.MoveTo(s.log.Next())
 	if s.epoch != 0 && from.Epoch == s.epoch {
@@ -85,7 +92,9 @@ func (s *Stream) openBranch(now monotime.Time, peer *peer, from wire.PacketID) {
 	peer.branches = append(peer.branches, opened)
 	opened.reconfigure()
 	s.forwardPosition(now)
+	s.repeatResumption(now, from)
 	opened.activate(now)
+	return opened
 }
 
 // startAt makes the branch send every packet from sequence on, and fetches those that the log lacks.
@@ -125,9 +134,18 @@ func (b *branch) listSubscribedArcs() iter.Seq2[*route, *child] {
 	}
 }
 
-// getEntitlement returns the best class and the highest rate among the peer's
-// subscriptions. A subscription without a guarantee never raises a guaranteed rate.
+// getEntitlement adds the peer's graft, which has its rate if the planned subscriptions of the link leave it.
 func (b *branch) getEntitlement() (class scheduler.Class, rateBps int64) {
+	class, rateBps = b.getPlannedEntitlement()
+	if b.graft.isActive && class > scheduler.Uncovered {
+		return scheduler.Uncovered, b.stream.computeReservedBps()
+	}
+	return class, rateBps
+}
+
+// getPlannedEntitlement returns the best class and the highest rate among the peer's
+// subscriptions. A subscription without a guarantee never raises a guaranteed rate.
+func (b *branch) getPlannedEntitlement() (class scheduler.Class, rateBps int64) {
 	class = scheduler.Standby
 	var guaranteedBps, otherBps int64
 	for route, arc := range b.listSubscribedArcs() {
@@ -145,6 +163,7 @@ func (b *branch) getEntitlement() (class scheduler.Class, rateBps int64) {
 func (b *branch) reconfigure() {
 	b.stream.engine.branchRevision++
 	b.peer.window.isCounted = false
+	b.countPlannedRate()
 	class, rateBps := b.getEntitlement()
 	b.rateBps = rateBps
 	if rateBps == 0 {
@@ -155,7 +174,7 @@ func (b *branch) reconfigure() {
 	}
 	b.peer.scheduler.Configure(&b.flow, class, rateBps)
 	b.flow.Rank = 0
-	b.isOptional = class == scheduler.Degraded || class == scheduler.Opportunistic
+	b.isOptional = (class == scheduler.Degraded || class == scheduler.Opportunistic) && !b.graft.isActive
 	for _, arc := range b.listSubscribedArcs() {
 		b.flow.Rank = max(b.flow.Rank, arc.demand.StandbyRank)
 		b.isOptional = b.isOptional && arc.demand.Hops[wire.PriorityRecovery] == 0

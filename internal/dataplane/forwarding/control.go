@@ -7,6 +7,9 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
+// maxNoticeQueueBytes holds a frame for each of 1,000 streams. More would be out of date when it leaves.
+const maxNoticeQueueBytes = 32 << 10
+
 // maxControlQueueBytes holds a subscription for each of 7,000 streams. Every
 // control frame is repeated until it has had its effect, so a drop only delays.
 const maxControlQueueBytes = 256 << 10
@@ -19,6 +22,8 @@ type controlQueue struct {
 	rateBps      int64
 	// subscriptions, and the Routed frames among them, go ahead of repairs, so that loss cannot delay a failover.
 	subscriptions, repairs []byte
+	// notices holds what starved nodes tell and ask. It goes last, because that may be a false alarm.
+	notices []byte
 }
 
 // enqueue copies frame, unless the link is down or the queue is full.
@@ -26,11 +31,8 @@ func (q *controlQueue) enqueue(now monotime.Time, frame []byte) {
 	if q.peer.health == link.Down {
 		return
 	}
-	queue := &q.repairs
-	if frameType := wire.FrameType(frame[0]); frameType == wire.FrameSubscribe || frameType == wire.FrameSubscribeAck || frameType == wire.FrameRouted {
-		queue = &q.subscriptions
-	}
-	if len(*queue) >= maxControlQueueBytes {
+	queue, maxBytes := q.selectQueue(wire.FrameType(frame[0]))
+	if len(*queue) >= maxBytes {
 		q.peer.engine.counters.ControlDropCount++
 		return
 	}
@@ -38,7 +40,19 @@ func (q *controlQueue) enqueue(now monotime.Time, frame []byte) {
 	q.peer.scheduler.Activate(now, &q.flow)
 }
 
+func (q *controlQueue) selectQueue(frameType wire.FrameType) (queue *[]byte, maxBytes int) {
+	switch frameType {
+	case wire.FrameSubscribe, wire.FrameSubscribeAck, wire.FrameRouted, wire.FrameGraft, wire.FrameGraftReply:
+		return &q.subscriptions, maxControlQueueBytes
+	case wire.FrameResumed, wire.FrameStarved, wire.FrameDetourProbe, wire.FrameQuery, wire.FrameOffer:
+		return &q.notices, maxNoticeQueueBytes
+	default:
+		return &q.repairs, maxControlQueueBytes
+	}
+}
+
 func (q *controlQueue) clear() {
+	q.notices = q.notices[:0]
 	q.subscriptions, q.repairs = q.subscriptions[:0], q.repairs[:0]
 }
 
@@ -48,7 +62,7 @@ func (*controlQueue) Prefetch(int) {}
 // SendNext implements scheduler.Sender.
 func (q *controlQueue) SendNext(now monotime.Time) (int, bool) {
 	frames := q.peer.sendBuffer[:0]
-	for _, queue := range [...]*[]byte{&q.subscriptions, &q.repairs} {
+	for _, queue := range [...]*[]byte{&q.subscriptions, &q.repairs, &q.notices} {
 		remaining := *queue
 		for {
 			_, frame, rest, err := wire.SplitFrame(remaining)
@@ -67,4 +81,6 @@ func (q *controlQueue) SendNext(now monotime.Time) (int, bool) {
 	return size, q.hasBacklog()
 }
 
-func (q *controlQueue) hasBacklog() bool { return len(q.subscriptions)+len(q.repairs) > 0 }
+func (q *controlQueue) hasBacklog() bool {
+	return len(q.subscriptions)+len(q.repairs)+len(q.notices) > 0
+}

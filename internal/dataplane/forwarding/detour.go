@@ -21,6 +21,13 @@ func (r *route) updateDetour(now monotime.Time, hasDependents bool) {
 	}
 	previous, request := r.state, r.getRequest(now, hasDependents)
 	r.state = previous.Next(request)
+	// A relay that has lost its backbone must not claim, on the first link that returns, the spare capacity for all the others.
+	if r.state == protection.ProtectingFailure && r.backup.state == protection.Blocked {
+		r.rejoinEnd = now.Add(rejoinTime)
+	}
+	if request == protection.Lockout || request == protection.SignalFail {
+		r.starvedAt = 0
+	}
 	if r.state.IsRestoring() && request == protection.Unsynchronized {
 		r.primary.upstream.needsSynchronization = true
 	}
@@ -51,6 +58,8 @@ func (r *route) getRequest(now monotime.Time, hasDependents bool) protection.Req
 		return protection.NoRequest // The detour would fetch the backlog that waits for the window again.
 	case parent.health == link.Degraded:
 		return protection.SignalDegrade
+	case r.starvedAt != 0:
+		return r.getStarvationRequest()
 	case parent.health == link.Suspected || r.primary.state == protection.Unanswered || r.stream.isCatchingUpInPair():
 		return protection.Suspicion
 	case r.primary.state != protection.Delivering:
@@ -112,8 +121,11 @@ func (r *route) isPrimaryReplaced(now monotime.Time) bool {
 }
 
 // addDetourDemand merges the node's own detour and standby feed into the demand that it passes on.
-func (r *route) addDetourDemand(demand wire.Demand) wire.Demand {
+func (r *route) addDetourDemand(now monotime.Time, demand wire.Demand) wire.Demand {
 	if priority, hasDetour := r.state.GetDetourPriority(); hasDetour {
+		if priority == wire.PrioritySignalFail && now < r.rejoinEnd {
+			priority = wire.PriorityRecovery
+		}
 		demand.Hops[priority] = max(demand.Hops[priority], uint8(min(r.entry.DetourHops, math.MaxUint8)))
 	}
 	_, hasDetour := demand.GetPriority()

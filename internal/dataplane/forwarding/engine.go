@@ -64,10 +64,12 @@ type Engine struct {
 	peersByKey map[string]*peer
 	streams    map[uint32]*Stream
 	timers     streamHeap
-	pool       streamlog.Pool
-	counters   Counters
-	node       nodeMonitor
-	load       loadMonitor
+	// searches is keyed by stream number, and includes streams that the node lacks.
+	searches map[uint32]*search
+	pool     streamlog.Pool
+	counters Counters
+	node     nodeMonitor
+	load     loadMonitor
 	// isBlackhole is the argument of SetBlackhole.
 	isBlackhole bool
 	deferral    deferral
@@ -87,12 +89,14 @@ type Engine struct {
 	transmit    func(PeerIndex) // allocated once
 	steppedAt   monotime.Time
 	// dueAt is the deadline of the next Step, or the end of the longest batch if that is later.
-	dueAt           monotime.Time
-	sentAt          monotime.Time
-	urgentDeadline  monotime.Time
-	poolTrimmedAt   monotime.Time
-	subscribeSerial uint64
-	branchRevision  uint64
+	dueAt             monotime.Time
+	sentAt            monotime.Time
+	urgentDeadline    monotime.Time
+	silenceCheckAt    monotime.Time
+	poolTrimmedAt     monotime.Time
+	subscribeSerial   uint64
+	branchRevision    uint64
+	searchesExpiredAt monotime.Time
 
 	streamCache                              [streamCacheSize]*Stream
 	pipeline                                 pipeline
@@ -109,6 +113,7 @@ func New(config Config) *Engine {
 		config:     config,
 		peersByKey: map[string]*peer{},
 		streams:    map[uint32]*Stream{},
+		searches:   map[uint32]*search{},
 		shard:      shardState{count: 1, isPending: config.AwaitsShards},
 		load:       loadMonitor{oldestArrival: monotime.Never},
 		pool:       streamlog.Pool{Allocator: config.Allocator},
@@ -138,6 +143,7 @@ func (e *Engine) Apply(now monotime.Time, update *nodeapi.Update) {
 	removed := update.RemovedStreams
 	if update.Snapshot {
 		absent := maps.Clone(e.streams)
+		maps.DeleteFunc(absent, func(_ uint32, stream *Stream) bool { return stream.isGranted })
 		for index := range update.Streams {
 			delete(absent, update.Streams[index].Number)
 			delete(absent, update.Streams[index].Number|contributionBit)
@@ -156,12 +162,15 @@ func (e *Engine) Apply(now monotime.Time, update *nodeapi.Update) {
 
 func (e *Engine) installStream(now monotime.Time, entry nodeapi.Stream) {
 	// A cluster that was restored from a backup can give a number to another stream.
-	if stream := e.streams[entry.Number]; stream == nil || stream.entry.ID != entry.ID {
+	if stream := e.streams[entry.Number]; stream == nil || (stream.entry.ID != entry.ID && !stream.isGranted) {
 		e.removeStream(now, entry.Number)
 		e.streams[entry.Number] = newStream(e, entry.Number)
 		heap.Push(&e.timers, e.streams[entry.Number])
 	}
-	e.streams[entry.Number].configure(now, entry)
+	stream := e.streams[entry.Number]
+	stream.isGranted = false
+	stream.grant = wire.Grant{MinGeneration: stream.grant.MinGeneration}
+	stream.configure(now, entry)
 }
 
 func (e *Engine) removeStream(now monotime.Time, number uint32) {
@@ -214,6 +223,8 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 		peer.followDrops()
 	}
 	deadline = min(deadline, e.urgentDeadline)
+	e.checkSilences(now, pause)
+	e.expireSearches(now)
 	for len(e.timers) > 0 && e.timers[0].deadline <= now {
 		stream := e.timers[0]
 		stream.deadline = max(stream.update(now), now+1)

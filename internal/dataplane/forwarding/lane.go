@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/restoration"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -27,13 +28,16 @@ type laneSet struct {
 }
 
 func newLaneSet(first *peer) *laneSet {
-	return &laneSet{first: first, peers: [wire.MaxLaneCount]*peer{first}, layout: laneLayout{activeCount: 1}}
+	return &laneSet{first: first, peers: [wire.MaxLaneCount]*peer{first}, layout: laneLayout{activeCount: 1, ledger: &restoration.Ledger{}}}
 }
 
 // findLane returns the peer that carries the stream on a link.
 func (s *Stream) findLane(linkKey string) *peer {
-	lanes := s.engine.getOrAddPeer(linkKey).lanes
-	return lanes.peers[wire.SelectLane(s.number, lanes.layout.activeCount)]
+	return s.engine.getOrAddPeer(linkKey).lanes.selectLane(s.number)
+}
+
+func (l *laneSet) selectLane(streamNumber uint32) *peer {
+	return l.peers[wire.SelectLane(streamNumber, l.layout.activeCount)]
 }
 
 func (p *peer) isProxy() bool { return p.lane == 0 && p.engine.shard.index > 0 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/restoration"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -29,6 +30,8 @@ type laneLayout struct {
 	// shared is nil for the single lane of a node with one shard, and hub is set for that of any other.
 	shared *sharedLink
 	hub    *link.Hub
+	// ledger is the same for all shards, and for the life of the link.
+	ledger *restoration.Ledger
 }
 
 // sharedLink is the state of a link that all its lanes and proxies use.
@@ -57,7 +60,7 @@ func (l *laneSet) updateLayout(now monotime.Time) {
 	if shard.index > 0 {
 		return
 	}
-	layout := laneLayout{activeCount: 1}
+	layout := laneLayout{activeCount: 1, ledger: l.layout.ledger}
 	if l.first.session != nil {
 		layout = l.buildLayout()
 	}

@@ -23,7 +23,26 @@ type markerQueue struct {
 
 func (s *Stream) receiveMarker(now monotime.Time, peer *peer, marker wire.Marker) {
 	route := s.findRoute(marker.Generation)
-	if route == nil || s.followUpstream(now, peer, marker.Next) == nil || marker.Serial <= route.markerSerial {
+	if route == nil && marker.Generation != wire.GraftGeneration {
+		return
+	}
+	upstream := s.followUpstream(now, peer, marker.Next)
+	if upstream == nil {
+		return
+	}
+	s.followPause(now, marker)
+	if route == nil {
+		s.forwardGraftMarker(now, marker.Serial, true)
+		return
+	}
+	if !s.followPlannedMarker(now, upstream) {
+		return
+	}
+	s.forwardGraftMarker(now, marker.Serial, false)
+	if route.primary.upstream == upstream {
+		route.followPrimaryMarker(now, marker)
+	}
+	if marker.Serial <= route.markerSerial {
 		return
 	}
 	// The end of the other path would be a gap as long as its lead, so this marker must confirm nothing.
@@ -33,13 +52,23 @@ func (s *Stream) receiveMarker(now monotime.Time, peer *peer, marker wire.Marker
 	route.forwardMarker(now, marker.Serial, marker.IsLate)
 	for _, rooted := range s.routes {
 		// A generation can start at a source gateway whose partner now originates the stream.
-		if rooted.primary.upstream == nil && rooted.backup.upstream == nil && marker.Serial > rooted.markerSerial {
+		if rooted.isRooted() && marker.Serial > rooted.markerSerial {
 			rooted.forwardMarker(now, marker.Serial, marker.IsLate)
 		}
 	}
 	if s.output != nil && !route.isConfirmed {
 		route.isConfirmed = true
 		s.engine.emitEvent(Event{Time: now, Kind: GenerationConfirmed, Peer: peer.id, Stream: s.number})
+	}
+}
+
+func (r *route) followPrimaryMarker(now monotime.Time, marker wire.Marker) {
+	if marker.IsPaused {
+		r.primaryDelay = marker.Delay + r.primary.upstream.peer.getHopDelay()
+	}
+	if r.starvedAt != 0 && r.stream.hasRecovered(now, r.primary.upstream, r.starvedAt) {
+		r.starvedAt = 0
+		r.stream.scheduleUpdate(now)
 	}
 }
 
@@ -61,6 +90,21 @@ func (r *route) forwardMarker(now monotime.Time, serial uint64, isLate bool) {
 	}
 }
 
+// forwardGraftMarker queues a marker without a generation for each graft. One that has crossed a graft goes to the planned children too.
+func (s *Stream) forwardGraftMarker(now monotime.Time, serial uint64, hasCrossedGraft bool) {
+	if serial <= s.graftMarkerSerial {
+		return
+	}
+	s.graftMarkerSerial = serial
+	for _, branch := range s.branches {
+		if hasCrossedGraft || branch.graft.isActive {
+			branch.hasMarker, branch.hasGraftMarker = true, true
+			branch.markerSequence = 0
+			branch.activate(now)
+		}
+	}
+}
+
 // getAcceptedEnd returns the sequence after the packets that the node has, including those in a source's shaper.
 func (s *Stream) getAcceptedEnd() uint64 {
 	if s.source != nil {
@@ -71,6 +115,8 @@ func (s *Stream) getAcceptedEnd() uint64 {
 
 // clearMarkers forgets the markers of an epoch that has ended.
 func (s *Stream) clearMarkers() {
+	s.pause.isPaused = false
+	s.pause.markerSerial, s.graftMarkerSerial = 0, 0
 	for _, route := range s.routes {
 		route.markerSerial, route.isMarkerLate = 0, false
 		for index := range route.children {
@@ -78,7 +124,7 @@ func (s *Stream) clearMarkers() {
 		}
 	}
 	for _, branch := range s.branches {
-		branch.hasMarker = false
+		branch.hasMarker, branch.hasGraftMarker = false, false
 	}
 }
 
@@ -90,6 +136,10 @@ func (b *branch) queueMarkers(now monotime.Time) (size int) {
 	b.hasMarker, b.markerSequence = false, math.MaxUint64
 	peer, next := b.peer, b.stream.getPacketID(min(b.cursor.Next(), b.stream.log.Next()))
 	isLate := b.cursor.HasBacklogSince(&b.stream.log, now.Add(-plan.MaxLateness))
+	if b.hasGraftMarker {
+		b.hasGraftMarker = false
+		size += peer.queueMarker(now, wire.Marker{Next: next, Serial: b.stream.graftMarkerSerial, IsPaused: b.stream.pause.isPaused}, now)
+	}
 	for route, arc := range b.listSubscribedArcs() {
 		if !arc.markers.hasMarker {
 			continue
@@ -98,7 +148,10 @@ func (b *branch) queueMarkers(now monotime.Time) (size int) {
 			b.hasMarker, b.markerSequence = true, min(b.markerSequence, arc.markers.sequence)
 			continue
 		}
-		marker := wire.Marker{Next: next, Generation: route.entry.Generation, Serial: route.markerSerial, IsLate: isLate || route.isMarkerLate}
+		marker := wire.Marker{
+			Next: next, Generation: route.entry.Generation, Serial: route.markerSerial,
+			IsLate: isLate || route.isMarkerLate, IsPaused: b.stream.pause.isPaused, Delay: route.primaryDelay,
+		}
 		dueAt := now
 		// The pacer is charged now, so a marker that waited could join a later burst and exceed a declared one.
 		if arc.markers.sentNext == next && now.Sub(route.installedAt) >= confirmationTime && peer.entry.BurstBytes == 0 {
@@ -121,8 +174,9 @@ func (p *peer) queueMarker(now monotime.Time, marker wire.Marker, dueAt monotime
 		p.markersDueAt = dueAt
 	}
 	p.markersDueAt = min(p.markersDueAt, dueAt)
+	previousSize := len(p.markers)
 	p.markers = marker.Append(p.markers)
-	return size + wire.MarkerSize
+	return size + len(p.markers) - previousSize
 }
 
 // sendDueMarkers returns when it must run again.

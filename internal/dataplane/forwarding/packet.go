@@ -113,6 +113,8 @@ func (e *Engine) receiveFrame(now monotime.Time, peer *peer, frames []byte) ([]b
 		if stream := e.streams[query.Stream]; stream != nil {
 			stream.receiveAccessQuery(now, peer, query)
 		}
+	case wire.FrameResumed, wire.FrameStarved, wire.FrameDetourProbe, wire.FrameQuery, wire.FrameOffer, wire.FrameGraft, wire.FrameGraftReply:
+		e.receiveRestorationFrame(now, peer, frameType, frame)
 	case wire.FrameRouted:
 		e.receiveRouted(now, peer, wire.ParseRouted(frame))
 	case wire.FrameTable:
@@ -129,6 +131,27 @@ func (e *Engine) receiveFrame(now monotime.Time, peer *peer, frames []byte) ([]b
 	default: // padding, an Ack that the session has read, or a frame of a later version
 	}
 	return rest, err
+}
+
+func (e *Engine) receiveRestorationFrame(now monotime.Time, peer *peer, frameType wire.FrameType, frame []byte) {
+	number, _ := wire.FindFrameStream(frame)
+	switch stream := e.streams[number]; {
+	case frameType == wire.FrameQuery:
+		e.receiveQuery(now, peer, wire.ParseQuery(frame))
+	case frameType == wire.FrameOffer:
+		e.receiveOffer(now, peer, wire.ParseOffer(frame))
+	case frameType == wire.FrameGraft:
+		e.receiveGraft(now, peer, wire.ParseGraft(frame))
+	case stream == nil:
+	case frameType == wire.FrameGraftReply:
+		stream.receiveGraftReply(now, peer, wire.ParseGraftReply(frame))
+	case frameType == wire.FrameResumed:
+		stream.receiveResumed(now, peer, wire.ParseResumed(frame))
+	case frameType == wire.FrameStarved:
+		stream.receiveStarved(now, peer, wire.ParseStarved(frame))
+	case frameType == wire.FrameDetourProbe:
+		stream.receiveDetourProbe(now, peer, wire.ParseDetourProbe(frame))
+	}
 }
 
 func (e *Engine) receiveSubscribe(now monotime.Time, peer *peer, subscribe wire.Subscribe) {

@@ -2,6 +2,7 @@ package forwarding
 
 import (
 	"slices"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
@@ -27,6 +28,15 @@ type route struct {
 	// isMarkerLate is wire.Marker.IsLate of that marker.
 	isMarkerLate bool
 	isConfirmed  bool
+	// Until rejoinEnd the detour has no reservation, because the links to both parents were down.
+	rejoinEnd monotime.Time
+	// primaryDelay is that of the primary tree from the source to this node.
+	primaryDelay time.Duration
+	// starvedAt is when the detour proved to be ahead of a silent primary parent. It is zero once that has recovered.
+	starvedAt monotime.Time
+	// sentProbe is the latest probe to the backup parent, and probedAt its time until it is answered.
+	sentProbe wire.DetourProbe
+	probedAt  monotime.Time
 }
 
 // child is an outgoing arc that the table allows, with the demand of the peer at its end.
@@ -41,6 +51,8 @@ type child struct {
 	isJoining, isReceiver bool
 	// interruptedAt is when the link went down under the peer's subscription. It is zero once the peer has subscribed again.
 	interruptedAt monotime.Time
+	// awaitsAnswer is set once the node has passed on the peer's wire.DetourProbe.
+	awaitsAnswer bool
 }
 
 func (r *route) configure(entry nodeapi.Route) {
@@ -143,7 +155,7 @@ func (r *route) update(now monotime.Time) monotime.Time {
 	if !r.entry.Hitless {
 		hasDependents, passed := r.sumChildDemand()
 		r.updateDetour(now, hasDependents && needsFeed)
-		backupDemand = r.addDetourDemand(passed)
+		backupDemand = r.addDetourDemand(now, passed)
 	}
 	if r.isPrimaryReplaced(now) {
 		primaryDemand, deadline = wire.Demand{}, r.backup.upstream.receivedAt.Add(plan.DetectionTime)
@@ -155,6 +167,14 @@ func (r *route) update(now monotime.Time) monotime.Time {
 		deadline = min(deadline, now.Add(synchronizationInterval)) // neither a packet nor a change of lag schedules an update
 	}
 	return min(deadline, r.requestDemand(now, &r.primary, primaryDemand), r.requestDemand(now, &r.backup, backupDemand))
+}
+
+// isRooted reports whether the generation starts at this node.
+func (r *route) isRooted() bool { return r.primary.upstream == nil && r.backup.upstream == nil }
+
+func (r *route) hasDependents() bool {
+	hasDependents, _ := r.sumChildDemand()
+	return hasDependents
 }
 
 // sumChildDemand reports whether an output or a child relies on this node's own

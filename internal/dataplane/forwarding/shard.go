@@ -83,11 +83,12 @@ type shardState struct {
 	hasStalledOwner bool
 }
 
-// JoinShards makes the engine a shard of group. It must have no streams. The engine with
+// JoinShards makes the engine a shard of group. Its table must have no streams. The engine with
 // shardIndex 0 must have Config.AwaitsShards and join last, and the others must be new.
 func (e *Engine) JoinShards(now monotime.Time, group *ShardGroup, shardIndex int) {
 	e.shard.isPending = false
 	if count := len(group.inboxes); count > 1 {
+		e.removeGrantedStreams(now)
 		e.shard.group, e.shard.index, e.shard.count = group, shardIndex, count
 		e.maxLatencyStreamCount = &group.maxLatencyStreamCount
 		e.shard.handovers = make([]handover, count)

@@ -20,6 +20,7 @@ func (e *Engine) AddLinkCounters(statuses []LinkStatus) {
 func (e *Engine) AddToReport(report *nodeapi.Report) {
 	report.DetouredStreams = append(report.DetouredStreams, e.ListDetouredStreams()...)
 	report.ShedStreams = append(report.ShedStreams, e.listShedStreams()...)
+	report.StarvingParents = e.addStarvingParents(report.StarvingParents)
 	slices.Sort(report.DetouredStreams)
 	slices.Sort(report.ShedStreams)
 	e.addLateness(report)
@@ -36,6 +37,8 @@ func (c *Counters) Add(other Counters) {
 	c.ControlDropCount += other.ControlDropCount
 	c.ShardDropCount += other.ShardDropCount
 	c.DetourCount += other.DetourCount
+	c.QueryCount += other.QueryCount
+	c.GraftCount += other.GraftCount
 	c.OverloadTime = max(c.OverloadTime, other.OverloadTime)
 }
 

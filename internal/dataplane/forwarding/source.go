@@ -34,11 +34,13 @@ const (
 type source struct {
 	shaper                    shaper
 	publishedAt, markerSentAt monotime.Time
-	// isTailUnmarked is set while no marker has followed the newest packet.
+	// isTailUnmarked is set while no marker has announced the pause after the newest packet.
 	isTailUnmarked bool
-	markerSerial   uint64
-	keyNumber      uint8
-	keyExpiresAt   monotime.Time
+	// awaitsPause is set while the stream has a timer of its own for that marker.
+	awaitsPause  bool
+	markerSerial uint64
+	keyNumber    uint8
+	keyExpiresAt monotime.Time
 	// accessEnd is the sequence after a packet that MarkAccessPoint has marked, or zero.
 	accessEnd uint64
 }
@@ -104,6 +106,12 @@ func (s *Stream) sealPacket(now monotime.Time, payload []byte) {
 	if !s.source.isTailUnmarked {
 		s.scheduleUpdate(now.Add(tailTimeout))
 	}
+	if s.source.awaitsPause {
+		s.scheduleUpdate(now) // which saves that wake-up
+	}
+	if now.Sub(s.source.publishedAt) >= tailTimeout {
+		s.announceResumption(now)
+	}
 	s.source.publishedAt, s.source.isTailUnmarked = now, true
 	if now >= s.source.keyExpiresAt {
 		s.replaceKey(now)
@@ -143,7 +151,8 @@ func (e *Engine) readRandom(buffer []byte) {
 func (s *Stream) sendMarkers(now monotime.Time) monotime.Time {
 	source := s.source
 	interval := busyMarkerInterval
-	if now.Sub(source.publishedAt) >= tailTimeout {
+	pausedAt := source.publishedAt.Add(tailTimeout)
+	if now >= pausedAt {
 		interval = idleMarkerInterval
 		if source.isTailUnmarked {
 			interval = 0
@@ -153,15 +162,23 @@ func (s *Stream) sendMarkers(now monotime.Time) monotime.Time {
 		interval = min(interval, now.Sub(route.installedAt)/markerAgeDivisor)
 	}
 	if now.Sub(source.markerSentAt) >= interval-link.IdleHelloInterval/2 {
-		source.markerSentAt, source.isTailUnmarked = now, false
+		source.markerSentAt = now
 		source.markerSerial++
+		s.pause.isPaused = now >= pausedAt
+		source.isTailUnmarked = !s.pause.isPaused
 		for _, route := range s.routes {
 			route.forwardMarker(now, source.markerSerial, false)
 		}
+		s.forwardGraftMarker(now, source.markerSerial, false)
 	}
 	// Aligned deadlines let all streams of a gateway share one wake-up.
 	if interval == idleMarkerInterval {
 		return getNextIdleTick(source.markerSentAt.Add(idleMarkerInterval - link.IdleHelloInterval/2))
 	}
-	return now.Add(minMarkerInterval).Truncate(minMarkerInterval)
+	deadline := now.Add(minMarkerInterval).Truncate(minMarkerInterval)
+	source.awaitsPause = now < pausedAt && pausedAt < deadline
+	if source.awaitsPause {
+		return pausedAt
+	}
+	return deadline
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
@@ -30,6 +31,9 @@ const (
 	LinkCleared   EventKind = "link-cleared"
 	DetourStarted EventKind = "detour-started"
 	DetourStopped EventKind = "detour-stopped"
+	// GraftStarted and GraftStopped name a parent outside the plan.
+	GraftStarted EventKind = "graft-started"
+	GraftStopped EventKind = "graft-stopped"
 	// StreamShed and StreamRestored tell that the node has stopped carrying a stream for lack of CPU time, or has resumed.
 	StreamShed     EventKind = "stream-shed"
 	StreamRestored EventKind = "stream-restored"
@@ -66,6 +70,8 @@ type Counters struct {
 	// ShardDropCount counts what one shard has read for another, which had too much waiting.
 	ShardDropCount uint64
 	DetourCount    uint64
+	// QueryCount counts the queries sent to a neighbour, and GraftCount the grafts started.
+	QueryCount, GraftCount uint64
 	// OverloadTime is how long the node has lacked CPU time.
 	OverloadTime time.Duration
 }
@@ -130,6 +136,7 @@ func (e *Engine) ListLinks() []LinkStatus {
 func (e *Engine) BuildReport(installed nodeapi.Position) nodeapi.Report {
 	report := nodeapi.Report{Installed: installed, Unconfirmed: e.listUnconfirmed(), DetouredStreams: e.ListDetouredStreams(), ShedStreams: e.listShedStreams()}
 	e.addLateness(&report)
+	report.StarvingParents = e.addStarvingParents(nil)
 	for _, status := range e.ListLinks() {
 		report.Links = append(report.Links, nodeapi.LinkState{
 			Peer: status.Peer, LinkID: status.LinkID, Up: status.Up, Delay: status.Delay, Test: status.Test,
@@ -196,6 +203,9 @@ type StreamStatus struct {
 // Status returns the local view of the stream.
 func (s *Stream) Status() StreamStatus {
 	treeMask := 0
+	if s.graft != nil {
+		treeMask = 1 << wire.BackupTree
+	}
 	for _, route := range s.routes {
 		for _, parent := range route.listSubscriptions() {
 			if parent.state.IsServed() && !parent.isStandby() {
@@ -222,6 +232,8 @@ type BranchStatus struct {
 	PeerID, LinkID string
 	// LoggedByteCount is the total size of the packets in the stream's log.
 	LoggedByteCount int
+	// IsGraft is set if the peer has a graft on the branch, which may serve the plan too.
+	IsGraft bool
 }
 
 // BranchRevision changes whenever the result of VisitBranches may have changed.
@@ -235,7 +247,7 @@ func (e *Engine) VisitBranches(visit func(BranchStatus)) {
 			visit(BranchStatus{
 				Stream: stream.number &^ contributionBit, Peer: branch.peer.lanes.first.index, Class: class, RateBps: rateBps,
 				StreamID: stream.entry.ID, Priority: stream.entry.Priority, PeerID: branch.peer.id, LinkID: branch.peer.linkID,
-				LoggedByteCount: stream.log.ByteCount(),
+				LoggedByteCount: stream.log.ByteCount(), IsGraft: branch.graft.isActive,
 			})
 		}
 	}

@@ -59,6 +59,7 @@ type Stream struct {
 	repair         repairState
 	access         accessState
 	yieldState
+	restorationState
 
 	// earlierEpochs precede previousEpoch, newest first. A source gateway that was absent may return with one of them.
 	earlierEpochs [8]wire.Epoch
@@ -120,7 +121,7 @@ func (s *Stream) countInTotals(sign int) {
 func (s *Stream) isRelayed() bool { return s.isTransit && s.source == nil }
 
 func (s *Stream) computeReservedBps() int64 {
-	reservedBps := plan.ComputeReservedBps(s.entry.RateBps)
+	reservedBps := max(plan.ComputeReservedBps(s.entry.RateBps), s.grant.ReservedBps)
 	for _, route := range s.entry.Routes {
 		reservedBps = max(reservedBps, route.ReservedBps)
 	}
@@ -147,12 +148,7 @@ func (s *Stream) setRoutes(now monotime.Time, entries []nodeapi.Route) {
 		}
 	}
 	s.routes = routes
-	s.upstreams = slices.DeleteFunc(s.upstreams, func(upstream *upstream) bool {
-		return !slices.ContainsFunc(routes, func(r *route) bool { return r.primary.upstream == upstream || r.backup.upstream == upstream })
-	})
-	if !slices.Contains(s.upstreams, &s.firstUpstream) {
-		s.firstUpstream = upstream{}
-	}
+	s.removeUnusedUpstreams()
 	for _, branch := range slices.Clone(s.branches) {
 		branch.reconfigure()
 	}
@@ -165,6 +161,8 @@ func (s *Stream) setRoutes(now monotime.Time, entries []nodeapi.Route) {
 }
 
 func (s *Stream) close(now monotime.Time) {
+	s.endGraftBranches(now)
+	s.cancelGraft(now)
 	s.countInTotals(-1)
 	s.setRoutes(now, nil)
 	s.StopPublishing(now)
@@ -199,7 +197,7 @@ func (s *Stream) handleLinkChange(now monotime.Time, peer *peer) {
 		route.clearPeerSubscriptions(now, peer)
 	}
 	if branch != nil {
-		branch.reconfigure()
+		branch.endGraft(now)
 	}
 }
 
@@ -207,13 +205,22 @@ func (s *Stream) handleLinkChange(now monotime.Time, peer *peer) {
 // timers, and returns the time of the next update.
 func (s *Stream) update(now monotime.Time) monotime.Time {
 	deadline := min(s.updateYield(now), getNextIdleTick(now.Add(maxUpdateInterval)))
+	deadline = min(deadline, s.checkGraftBranches(now))
+	s.checkGraft(now)
 	for _, upstream := range s.upstreams {
+		if upstream.isReliedOn {
+			upstream.releasedAt = now
+		} else {
+			upstream.reliedAt = now
+		}
 		upstream.isSubscribed, upstream.isReliedOn, upstream.needsSynchronization = false, false, false
 		upstream.awaitsDelivery, upstream.awaitsPacket = false, false
 	}
 	for _, route := range s.routes {
 		deadline = min(deadline, route.update(now))
 	}
+	deadline = min(deadline, s.updateGraft(now))
+	deadline = min(deadline, s.updateStarvation(now))
 	s.cache.heldAt = s.findOldestInterruption(now)
 	s.updateStandby(now)
 	switch {

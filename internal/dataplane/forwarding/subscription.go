@@ -228,7 +228,7 @@ func (s *Stream) receiveSubscribe(now monotime.Time, peer *peer, request wire.Su
 		if arc.interruptedAt != 0 && request.From.Epoch == s.epoch && request.From.Sequence < s.log.Base() {
 			request.From = wire.PacketID{} // The child requests what was not held as a repair, if it needs it.
 		}
-		s.openBranch(now, peer, request.From)
+		s.openBranch(now, peer, request.From, childGraft{})
 	}
 	if s.isHeldFor(now, arc) && request.From.Epoch == 0 {
 		s.cache.extend(now, now.Sub(arc.interruptedAt)) // A child that joins at the newest packet requests the held ones next.

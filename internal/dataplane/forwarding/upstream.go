@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/internal/dataplane/restoration"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/streamkey"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
@@ -37,7 +38,20 @@ type upstream struct {
 	start uint64
 	// floor is the sequence below which the peer has reported the packets expired.
 	floor uint64
+	// isReliedOn was last set at reliedAt, and last cleared at releasedAt.
+	reliedAt, releasedAt monotime.Time
+	// notice is the latest one from the peer, which arrived at noticeAt.
+	notice   restoration.Notice
+	noticeAt monotime.Time
 	synchronization
+}
+
+// getRelianceEnd returns until when the node has relied on the upstream.
+func (u *upstream) getRelianceEnd() monotime.Time {
+	if u.isReliedOn {
+		return monotime.Never
+	}
+	return u.releasedAt
 }
 
 func (s *Stream) findUpstream(peer *peer) *upstream {
@@ -66,6 +80,15 @@ func (s *Stream) getOrAddUpstream(id string) *upstream {
 		added.peer, s.upstreams = peer, append(s.upstreams, added)
 	}
 	return s.findUpstream(peer)
+}
+
+func (s *Stream) removeUnusedUpstreams() {
+	s.upstreams = slices.DeleteFunc(s.upstreams, func(upstream *upstream) bool {
+		return !s.hasPlannedParent(upstream.peer) && (s.graft == nil || s.graft.upstream != upstream)
+	})
+	if !slices.Contains(s.upstreams, &s.firstUpstream) {
+		s.firstUpstream = upstream{}
+	}
 }
 
 // followUpstream records that peer has passed every packet before id, and starts

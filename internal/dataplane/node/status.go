@@ -145,7 +145,7 @@ func (n *Node) handleEvent(event forwarding.Event) {
 		logger.Warn("datagrams with segmentation offload do not reach the peer, so the link sends without it, at a higher CPU cost", "peer", peer)
 	case forwarding.DetourStopped, forwarding.GenerationConfirmed:
 		n.signalChange()
-	case forwarding.LinkSuspected, forwarding.LinkCleared, forwarding.DetourStarted:
+	case forwarding.LinkSuspected, forwarding.LinkCleared, forwarding.DetourStarted, forwarding.GraftStarted, forwarding.GraftStopped:
 		// A report shows no suspicion, and sending one would compete with the failover for CPU.
 	}
 	if n.options.OnEvent != nil {

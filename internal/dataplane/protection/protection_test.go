@@ -52,6 +52,6 @@ func TestSubscription(t *testing.T) {
 }
 
 func TestRoute(t *testing.T) {
-	runScript(t, routeTransitions, "Normal Suspecting ProtectingFailure ProtectingLocalFailure ProtectingDegrade Reverting WaitingToRestore",
-		"Lockout SignalFail LocalFail SignalDegrade Suspicion NoFeed Unsynchronized Unstable NoRequest")
+	runScript(t, routeTransitions, "Normal Suspecting ProtectingFailure ProtectingLocalFailure ProtectingDegrade ProtectingStarvation Reverting WaitingToRestore",
+		"Lockout SignalFail LocalFail SignalDegrade Starvation Suspicion NoFeed Unsynchronized Unstable NoRequest")
 }

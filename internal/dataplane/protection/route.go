@@ -17,6 +17,8 @@ const (
 	ProtectingLocalFailure
 	// ProtectingDegrade uses the detour because the primary path does not keep up.
 	ProtectingDegrade
+	// ProtectingStarvation uses the detour because the primary parent sends nothing over a link that is up.
+	ProtectingStarvation
 	// Reverting keeps the detour until a working primary path has caught up with it.
 	Reverting
 	// WaitingToRestore keeps the detour as a precaution, beside a working primary path.
@@ -32,10 +34,12 @@ const (
 	Lockout Request = iota
 	// SignalFail means that the link to the parent is down.
 	SignalFail
-	// LocalFail means that the link is down, probably because of the node's own failure.
+	// LocalFail means that the link is down or the parent is silent, possibly because of the node's own failure.
 	LocalFail
 	// SignalDegrade means that the parent or the link is late, or loses more than can be repaired in time.
 	SignalDegrade
+	// Starvation means that the parent has long sent no packet, while the detour has.
+	Starvation
 	// Suspicion means that the link shows the first signs of a failure, or that the parent does not answer.
 	Suspicion
 	// NoFeed means that the link is up, but the parent has not delivered anything yet.
@@ -51,37 +55,43 @@ const (
 var routeTransitions = transitions[RouteState, Request]{
 	Normal: {
 		SignalFail: ProtectingFailure, LocalFail: ProtectingLocalFailure, SignalDegrade: ProtectingDegrade, Suspicion: Suspecting,
-		Unsynchronized: Reverting,
+		Starvation: ProtectingStarvation, Unsynchronized: Reverting,
 	},
 	Suspecting: {
 		SignalFail: ProtectingFailure, LocalFail: ProtectingLocalFailure, SignalDegrade: ProtectingDegrade,
+		Starvation:     ProtectingStarvation,
 		Unsynchronized: WaitingToRestore, Unstable: WaitingToRestore, NoRequest: Normal, Lockout: Normal,
 	},
 	ProtectingFailure: {
-		SignalDegrade:  ProtectingDegrade,
+		SignalDegrade: ProtectingDegrade, Starvation: ProtectingStarvation,
 		Unsynchronized: Reverting, Unstable: WaitingToRestore, NoRequest: Normal, Lockout: Normal,
 	},
 	ProtectingLocalFailure: {
-		SignalFail: ProtectingFailure, SignalDegrade: ProtectingDegrade,
+		SignalFail: ProtectingFailure, SignalDegrade: ProtectingDegrade, Starvation: ProtectingStarvation,
 		Unsynchronized: Reverting, Unstable: WaitingToRestore, NoRequest: Normal, Lockout: Normal,
 	},
 	ProtectingDegrade: {
-		SignalFail: ProtectingFailure, NoFeed: Reverting,
+		SignalFail: ProtectingFailure, Starvation: ProtectingStarvation, NoFeed: Reverting,
+		Unsynchronized: Reverting, Unstable: WaitingToRestore, NoRequest: Normal, Lockout: Normal,
+	},
+	ProtectingStarvation: {
+		SignalFail: ProtectingFailure, LocalFail: ProtectingLocalFailure, SignalDegrade: ProtectingDegrade,
 		Unsynchronized: Reverting, Unstable: WaitingToRestore, NoRequest: Normal, Lockout: Normal,
 	},
 	Reverting: {
 		SignalFail: ProtectingFailure, LocalFail: ProtectingLocalFailure, SignalDegrade: ProtectingDegrade,
-		Unstable: WaitingToRestore, NoRequest: Normal, Lockout: Normal,
+		Starvation: ProtectingStarvation, Unstable: WaitingToRestore, NoRequest: Normal, Lockout: Normal,
 	},
 	WaitingToRestore: {
 		SignalFail: ProtectingFailure, LocalFail: ProtectingLocalFailure, SignalDegrade: ProtectingDegrade, Suspicion: Suspecting,
-		NoRequest: Normal, Lockout: Normal,
+		Starvation: ProtectingStarvation, NoRequest: Normal, Lockout: Normal,
 	},
 }
 
 var detourPriorities = [...]wire.Priority{
 	ProtectingFailure:      wire.PrioritySignalFail,
 	ProtectingDegrade:      wire.PrioritySignalDegrade,
+	ProtectingStarvation:   wire.PrioritySignalDegrade,
 	ProtectingLocalFailure: wire.PriorityRecovery,
 	Reverting:              wire.PriorityRecovery,
 	Suspecting:             wire.PriorityPrecaution,

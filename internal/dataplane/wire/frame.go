@@ -27,6 +27,13 @@ const (
 	FrameAck
 	FrameAccessPoint
 	FrameAccessQuery
+	FrameResumed
+	FrameStarved
+	FrameDetourProbe
+	FrameQuery
+	FrameOffer
+	FrameGraft
+	FrameGraftReply
 )
 
 const frameHeaderSize = 3
@@ -34,8 +41,8 @@ const frameHeaderSize = 3
 // minFrameSizes includes the frame header. It is zero for a type that this version does not know.
 var minFrameSizes = [1 << 8]uint8{
 	FrameHello:         HelloSize,
-	FrameMarker:        MarkerSize,
-	FrameLateMarker:    MarkerSize,
+	FrameMarker:        minMarkerSize,
+	FrameLateMarker:    minMarkerSize,
 	FrameSubscribe:     subscribeSize,
 	FrameSubscribeAck:  subscribeAckSize,
 	FrameRepairRequest: repairRequestSize,
@@ -48,6 +55,13 @@ var minFrameSizes = [1 << 8]uint8{
 	FrameAck:           AckSize,
 	FrameAccessPoint:   accessPointSize,
 	FrameAccessQuery:   accessQuerySize,
+	FrameResumed:       resumedSize,
+	FrameStarved:       starvedSize,
+	FrameDetourProbe:   detourProbeSize,
+	FrameQuery:         querySize,
+	FrameOffer:         offerSize,
+	FrameGraft:         graftSize,
+	FrameGraftReply:    graftReplySize,
 }
 
 // SplitFrame returns the first frame of frames and the bytes after it. Each

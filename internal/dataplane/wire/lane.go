@@ -69,7 +69,8 @@ func FindDatagramLane(datagram []byte) int {
 func FindFrameStream(frame []byte) (streamNumber uint32, hasStream bool) {
 	switch FrameType(frame[0]) {
 	case FrameMarker, FrameLateMarker, FrameSubscribe, FrameSubscribeAck, FrameRepairRequest, FrameExpired, FramePosition, FrameSynchronized,
-		FrameAccessPoint, FrameAccessQuery:
+		FrameAccessPoint, FrameAccessQuery,
+		FrameResumed, FrameStarved, FrameDetourProbe, FrameQuery, FrameOffer, FrameGraft, FrameGraftReply:
 		return binary.BigEndian.Uint32(frame[frameHeaderSize:]), true
 	}
 	return 0, false

@@ -6,12 +6,14 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 )
 
 type appender interface{ Append([]byte) []byte }
 
 var (
 	sampleID     = PacketID{Stream: 0x01020304, Epoch: 0x05060708, Sequence: 0x090a0b0c0d0e0f10}
+	sampleGrant  = Grant{MinGeneration: 2, RateBps: 1 << 33, ReservedBps: 1 << 34, Priority: -5, Burst: time.Second, BacklogAge: time.Minute, MTU: 1500}
 	sampleFrames = []appender{
 		Hello{State: StateInit, RequestProbe: true, IsOverloaded: true, IsLate: true, IsIdle: true, IntervalMs: 3, LargestSent: 1452, Timestamp: 7, Echo: 9},
 		Marker{Next: sampleID, Generation: 3, Serial: 1 << 40},
@@ -26,6 +28,13 @@ var (
 		Synchronized{Next: sampleID},
 		AccessPoint{From: sampleID, Age: MaxAccessPointAge},
 		AccessQuery{Stream: 7, HasCut: true},
+		Resumed{First: sampleID, Generation: 3, MarkerSerial: 1 << 40, Delay: time.Second},
+		Starved{Stream: 1, HoldOff: 300 * time.Millisecond, IsLate: true},
+		DetourProbe{Position: sampleID, Generation: 3, HopLimit: 4},
+		Query{Position: sampleID, Generation: 3, HopLimit: 7, MaxAge: 30 * time.Millisecond},
+		Offer{Next: sampleID, Distance: 2, Grant: sampleGrant},
+		Graft{From: sampleID, Generation: 3, Serial: 9, Distance: 2},
+		GraftReply{Stream: 1, Serial: 9, IsAccepted: true, Grant: sampleGrant},
 	}
 )
 
@@ -44,6 +53,13 @@ func parseFrame(frameType FrameType, frame []byte) appender {
 		FrameSynchronized:  func() appender { return ParseSynchronized(frame) },
 		FrameAccessPoint:   func() appender { return ParseAccessPoint(frame) },
 		FrameAccessQuery:   func() appender { return ParseAccessQuery(frame) },
+		FrameResumed:       func() appender { return ParseResumed(frame) },
+		FrameStarved:       func() appender { return ParseStarved(frame) },
+		FrameDetourProbe:   func() appender { return ParseDetourProbe(frame) },
+		FrameQuery:         func() appender { return ParseQuery(frame) },
+		FrameOffer:         func() appender { return ParseOffer(frame) },
+		FrameGraft:         func() appender { return ParseGraft(frame) },
+		FrameGraftReply:    func() appender { return ParseGraftReply(frame) },
 	}[frameType]
 	if parse == nil {
 		return nil
@@ -66,6 +82,7 @@ func TestFramesRoundTrip(t *testing.T) {
 	for _, frame := range sampleFrames {
 		checkRoundTrip(t, frame)
 	}
+	checkRoundTrip(t, Marker{Next: sampleID, Generation: 3, Serial: 1 << 40, IsPaused: true, Delay: time.Second}) // without its last fields, it is still a marker
 }
 
 // resizeFrame returns an encoded frame with sizeChange more bytes of fields.

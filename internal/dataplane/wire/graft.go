@@ -1,0 +1,60 @@
+package wire
+
+import "encoding/binary"
+
+const (
+	graftSize      = packetIDEnd + 9
+	graftReplySize = frameHeaderSize + 9 + grantSize
+)
+
+// GraftGeneration is the Generation of a Marker that has crossed a graft. Such a marker proves nothing about the plan.
+const GraftGeneration = 0
+
+// Graft subscribes to the sender of an Offer, outside the plan. The child repeats it for as long as it needs the stream.
+type Graft struct {
+	// From is the first packet to send. With another epoch, the parent starts at its newest packet.
+	From PacketID
+	// Generation is the newest one in the table of the node that needs the stream.
+	Generation uint32
+	// Serial tells a child's grafts apart. A repetition keeps it.
+	Serial uint32
+	// Distance counts the links between the sender and the node that has the stream. Zero cancels the graft.
+	Distance uint8
+}
+
+// Append appends the encoded frame to buffer.
+func (g Graft) Append(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint32(g.From.append(buffer, FrameGraft, graftSize), g.Generation)
+	return append(binary.BigEndian.AppendUint32(buffer, g.Serial), g.Distance)
+}
+
+// ParseGraft decodes a Graft frame.
+func ParseGraft(frame []byte) Graft {
+	fields := frame[packetIDEnd:]
+	return Graft{
+		From: parsePacketID(frame), Generation: binary.BigEndian.Uint32(fields),
+		Serial: binary.BigEndian.Uint32(fields[4:]), Distance: fields[8],
+	}
+}
+
+// GraftReply accepts the Graft with the same Serial, or refuses or ends it.
+type GraftReply struct {
+	Stream, Serial uint32
+	IsAccepted     bool
+	Grant          Grant
+}
+
+// Append appends the encoded frame to buffer.
+func (r GraftReply) Append(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint32(appendFrameHeader(buffer, FrameGraftReply, graftReplySize), r.Stream)
+	return r.Grant.append(append(binary.BigEndian.AppendUint32(buffer, r.Serial), encodeBool(r.IsAccepted)))
+}
+
+// ParseGraftReply decodes a GraftReply frame.
+func ParseGraftReply(frame []byte) GraftReply {
+	fields := frame[frameHeaderSize:]
+	return GraftReply{
+		Stream: binary.BigEndian.Uint32(fields), Serial: binary.BigEndian.Uint32(fields[4:]),
+		IsAccepted: fields[8] != 0, Grant: parseGrant(fields[9:]),
+	}
+}
