@@ -44,3 +44,8 @@ With socket buffers fixed at 16 MiB, one stream of the highest priority loses on
 
 On a quiet machine and for 30 s, the final controller gave 58% at a CPU share of 0.55, but 9% at 0.67, where the gateway almost keeps up. The probable cause is that
 each return of all streams clears the deficits, so that all of them fall 300 ms behind again before the next deferral. Keeping the deficits after a lasting overload is untried.
+
+## The simulation kept its feeds
+
+Two pinned schedules failed for about half of the values of `Options.Seed`. A real node stops its minor feeds as soon as it waits for a core, and a simulated one did so only when it lagged.
+Feeds thus took 6% of a host that was short. With the real monitor in the simulation, seeds 45, 153, 181 and 228 pass for five values each, and 16 of 24 streams of seed 45 keep every promise in place of 11.

@@ -70,3 +70,24 @@ parent, so the primary tree must go all the way round in one direction. The defa
 
 The new terms made planning 24% slower than `c0872c7`, because more streams got the extra work for an excess. That work now starts
 at an excess of 3 ms, not 1. The longest expected gap stayed at 30 ms, and the CPU time of the peak was 2.4 and 2.8 s against 2.4.
+
+## Busy hosts and the lead of a feed
+
+Under load a hop takes about 3 ms in each direction, and the detours had up to ten. The recovery term and every path search now count that.
+The figures are means over four seeds of the longest value in Palomar's peak. The round trip counts 2.5 ms a hop.
+
+| Change, each added to the one before | Round trip, ms | Expected gap, ms | Small network's gap, ms |
+| --- | --- | --- | --- |
+| Before | 90 | 33 | 23.9 |
+| 3 ms a hop and a preferred 60 ms, with a maximum of its own beside that of the gap | 75 | 34 | 28.3 |
+| A preferred 72 ms, which the small network can reach | 78 | 33 | 23.9 |
+| Three times the extra work for an excess | 70 | 28 | 23.9 |
+| Eight times | 69 | 26 | 23.9 |
+| Twice the restarts as well (not kept) | 69 | 26 | 23.9 |
+
+The worst streams were the largest trees, whose search ended early. The extra work adds 20% to the planning of Palomar's peak and 67% on cost266. It is off above 150 relays.
+
+The simulation then showed 38 ms for a stream whose expected gap was 25.6. A feed reached `far` 12 ms before its primary path did, so all nodes below it were that far ahead of their detours.
+With the lead in the estimate, the same plans had 37.6 ms. With it in the planner they have 29.8, and with a preferred gap of 18 ms 28.1.
+
+All five workloads need the same backbone as before. On a network of seven relays that is filled to the last stream without defragmentation, 13 capacities admitted 333 streams in place of 337.
