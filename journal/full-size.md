@@ -12,15 +12,15 @@
 
 ## Answer
 
-The limit is the one event loop of the busiest relays. They must send 9 to 11 Gbit/s, which takes about all of a Zen 5 core and more than a Zen 3 core has. A host that loses a fifth of
-its time therefore overloads such a relay. One run of the late builds delivered everything and lost no reliable message, and no run at the full rate kept the promise of 300 ms.
-At 0.6 of the rate, two of three runs on quiet hosts kept that limit.
+One event loop cannot carry the busiest relays. They must send 9 to 11 Gbit/s, which takes about all of a Zen 5 core and more than a Zen 3 core has, so any steal overloads them (runs a to g).
+With their default two or four shards, [which the emulator can now run](emulated-shards.md), the network holds the rate (runs from i2). On quiet hosts the longest gap is below 300 ms.
+A host that loses about 60% of its time for seconds still overloads its relays.
 
 ## Runs
 
 The hosts are virtual machines, Zen 5 unless stated, whose traffic goes through tunnels on their own cores. Their speed and the time that their hypervisors withhold change from minute
 to minute, so no two runs had the same conditions. [Performance](../docs/performance.md#full-size) has the command. The relay dies at 25 s of 38.
-From runs b on, I left out the 2 to 10 hosts with the most steal in a short test beforehand. That predicted little. Each build also saved its history after the run, for the traces below.
+From runs b on, I left out the 2 to 14 hosts with the most steal in a short test beforehand, and from runs h on in the first run. That predicted little. Each build also saved its history after the run, for the traces below.
 
 | Runs | Build | Differences |
 | --- | --- | --- |
@@ -31,6 +31,9 @@ From runs b on, I left out the 2 to 10 hosts with the most steal in a short test
 | e1 to e6 | `f6fa5be` | Zen 3, and a few Zen 4. e2, e5 and e6 have a rate scale of 0.6, and e4 of 0.8, which is 122 Gbit/s. e3 has `--shards 2` |
 | f1 to f4 | `2ba7de5` | f2 and f4 give relays their two send workers back, which the shards had replaced |
 | g1 to g3 | `502d382` | |
+| h1 to h4 | `2a0507b` | Zen 4. Each shard has its own socket, and the hosts are balanced by the planned load. A relay's cores are its share of that load, so only the busier ones have shards. h3 has `--shards 1` |
+| i1 to i5 | `2a0507b` | In i1, i2 and i4 a relay counts on all its host's cores, which became the default. i4 has a shard for each 10 Gbit/s of capacity, and i5 `--shards 1` |
+| j1 to j4 | `d44955b` | Zen 3 |
 
 Steal is that of the worst host over the run. A stall is a late loop or a late bundle. The gaps are each receiver's longest, at 50 / 90 / 99 / 100% of 17,176.
 
@@ -66,6 +69,19 @@ Steal is that of the worst host over the run. A stall is a late loop or a late b
 | g1 | 24 | 35% | 225 | 140.9 | 9.7 million | 195 / 5,222 / 23,520 / 38,169 | 60 |
 | g2 | 24 | 33% | 166 | 148.7 | 37,319 | 95 / 440 / 5,997 / 6,658 | 59 |
 | g3 | 24 | 44% | 255 | 142.3 | 1.6 million | 172 / 2,943 / 13,493 / 16,605 | 61 |
+| h1 | 32 | 60% | 1,131 | 105.5 | 72.4 million | 3,241 / 13,039 / 25,952 / 35,718 | 86 |
+| h2 | 20 | 31% | 186 | 130.5 | 27.9 million | 437 / 9,935 / 21,413 / 32,585 | 71 |
+| h3 | 20 | 29% | 184 | 102.5 | 58.5 million | 418 / 15,497 / 39,920 / 46,092 | 67 |
+| h4 | 20 | 30% | 182 | 138.3 | 6.3 million | 145 / 4,965 / 13,776 / 24,656 | 71 |
+| i1 | 42 | 50% | 284 | 151.9 | 0 | 88 / 175 / 317 / 520 | 71 |
+| i2 | 32 | 45% | 164 | 151.9 | 0 | 78 / 184 / 484 / 712 | 72 |
+| i3 | 32 | 45% | 643 | 147.5 | 6.5 million | 78 / 1,840 / 6,592 / 11,360 | 67 |
+| i4 | 32 | 43% | 240 | 151.9 | 0 | 102 / 266 / 488 / 1,412 | 76 |
+| i5 | 32 | 38% | 497 | 125.6 | 43.6 million | 1,400 / 9,790 / 20,461 / 42,795 | 70 |
+| j1 | 46 | 22% | 162 | 151.8 | 0 | 52 / 94 / 144 / 220 | 98 |
+| j2 | 32 | 13% | 112 | 151.9 | 0 | 56 / 82 / 119 / 192 | 93 |
+| j3 | 32 | 26% | 233 | 149.2 | 1.6 million | 80 / 792 / 7,751 / 9,464 | 90 |
+| j4 | 32 | 58% | 212 | 149.2 | 0 | 80 / 939 / 4,203 / 9,808 | 94 |
 
 ## Where the time goes
 
@@ -104,6 +120,19 @@ receivers behind the dead relay. The nodes' time is in percent of a core at the 
 | g1 | 40 / 96 / 96 | 115 / 524 / 21,781 | 56 / 448 / 14,217 | 45 / 10 / 11 / 34 | 19 / 1 / 10 / 70 |
 | g2 | 45 / 216 / 216 | 83 / 385 / 1,283 | 28 / 438 / 2,011 | 42 / 10 / 8 / 40 | 19 / 1 / 8 / 72 |
 | g3 | 30 / 186 / 186 | 98 / 783 / 14,889 | 24 / 536 / 3,914 | 45 / 10 / 11 / 34 | 19 / 1 / 10 / 70 |
+| h1 | 34 / 92 / 334 | 749 / 13,832 / 21,066 | 0 / 327 / 5,858 | 74 / 16 / 9 / 9 | 21 / 2 / 14 / 64 |
+| h2 | 59 / 133 / 199 | 244 / 2,201 / 25,618 | 101 / 679 / 6,458 | 52 / 17 / 18 / 16 | 20 / 1 / 17 / 61 |
+| h3 | 114 / 166 / 186 | 375 / 1,783 / 27,798 | 25 / 544 / 15,063 | 54 / 14 / 16 / 16 | 18 / 1 / 14 / 67 |
+| h4 | 54 / 170 / 170 | 170 / 461 / 9,516 | 40 / 320 / 2,748 | 51 / 16 / 16 / 20 | 21 / 1 / 16 / 62 |
+| i1 | 37 / 58 / 58 | 75 / 133 / 279 | 58 / 169 / 696 | 57 / 12 / 6 / 27 | 20 / 2 / 4 / 74 |
+| i2 | 13 / 18 / 18 | 57 / 188 / 468 | 13 / 181 / 692 | 58 / 13 / 11 / 20 | 20 / 1 / 6 / 73 |
+| i3 | 24 / 30 / 30 | 68 / 126 / 313 | 59 / 198 / 660 | 53 / 12 / 9 / 29 | 19 / 1 / 5 / 74 |
+| i4 | 24 / 32 / 41 | 93 / 153 / 318 | 84 / 291 / 676 | 58 / 17 / 21 / 6 | 20 / 2 / 10 / 68 |
+| i5 | 113 / 185 / 228 | 282 / 3,879 / 25,869 | 0 / 542 / 14,313 | 61 / 10 / 8 / 21 | 19 / 1 / 7 / 73 |
+| j1 | 18 / 25 / 25 | 59 / 128 / 308 | 22 / 212 / 632 | 80 / 17 / 3 / 12 | 27 / 2 / 3 / 69 |
+| j2 | 19 / 22 / 22 | 52 / 85 / 319 | 13 / 224 / 426 | 70 / 20 / 8 / 11 | 26 / 2 / 7 / 65 |
+| j3 | 28 / 31 / 64 | 73 / 133 / 387 | 92 / 289 / 964 | 68 / 18 / 8 / 12 | 26 / 2 / 7 / 65 |
+| j4 | 26 / 174 / 174 | 77 / 473 / 2,730 | 12 / 150 / 1,299 | 71 / 20 / 9 / 9 | 26 / 2 / 9 / 62 |
 
 ### Why the last ones were last
 
@@ -120,6 +149,11 @@ For these runs I grouped the gaps above 300 ms by stream and time, and took the 
 | e2, e6 | None. Their violations are all latencies more than 300 ms above the lowest |
 | f3 | Relays near `sea` at first, and later `cle`, which shed streams for up to 4.8 s |
 | g1 to g3 | `den` on a host with 34% steal; `den` for 6 s after the death, and `rdu` at the end; `orl` and `tpa` on hosts with 25% and 44% |
+| h2 to h4 | One loop sent only 5.8 Gbit/s on these hosts. With two shards `chi` sent 10.3 on 1.6 cores, and the gaps began at relays that had one loop on a host with 23% to 30% steal, such as `nyc` and `was` |
+| i1, i2 | Stalls of 80 to 280 ms, and `orl` and `cvg` on hosts that lost up to 54% |
+| i3 | `mke` after the death, with one shard |
+| j1, j2 | None. j2 broke P2 at two receivers, whose latency rose by 304 and 326 ms |
+| j3, j4 | `was` after the death, while one host lost 60% for the last 10 s. In j4 a host lost 58% throughout |
 
 In runs g, the report gave 1% to 3% of the long gaps the cause `stall`, 68% to 89% `overload`, 7% to 26% `failure` and 3% to 4% `unknown`.
 
@@ -129,9 +163,9 @@ Repeated stalls also make links unstable, which is probably why the managers rep
 
 ## What stands in the way
 
-- An emulated relay has one core. Its share of a host gives it one shard, and more shards are worse in the emulator (c2, c3, e3), because the links are emulated at one socket.
-  A socket for each shard, with one queue for each link, would let the runs show what shards gain. Send workers showed no gain beyond the noise (f1 to f4), but I could not try them on quiet hosts.
-- No cluster was both fast and quiet. Of the runs at the full rate with default settings, only c1 and e1 had no host above 25% steal, and both lost messages.
+- The hosts. In the four clusters from runs h on, 4% to 40% of them lost over a fifth of their time, and which ones changes within minutes. A relay with two shards on Zen 3 has a third of its time to spare, so it falls behind at 60% steal.
+- More shards do not pay (i4): twice the lanes make smaller batches and 38,000 bundles a second, the relays wait twice as long for a core, and the gaps are no shorter.
+- A relay chooses its shard count once, from its links' capacity, which says little about its load: `chi` and `den` send the most and have two shards, `smf` sends half as much and has four.
 
 ## Simulation
 
@@ -149,7 +183,7 @@ to 50 ms and 0.006 above. [Performance](../docs/performance.md#full-size) has th
 | A host's rate was three times too high | It summed a tunnel and the two interfaces below it | Only the interface with the host's address counts |
 | The hosts were measured one after another | By reading the code | All at once |
 
-The placement needed no change: the hosts' nodes took 1.3 to 3.9 cores. The busiest host sent 1.3 Gbit/s in 14,000 packets a second, and no tunnel's queue dropped any in runs c.
+The placement by capacity needed no change for the peak: the hosts' nodes took 1.3 to 3.9 cores. The busiest host sent 1.3 Gbit/s in 14,000 packets a second, and no tunnel's queue dropped any in runs c.
 
 Busy loops that keep idle cores awake lowered the reported steal to 5%, but raised the wait for a core from 13% to 21%. Pinning showed no effect beyond the noise. Both were dropped.
 Touching memory stayed: d3 lost nothing where d2 lost 6.2 million, and three of b3 to b7 lost nothing where neither b1 nor b2 did so. The noise could explain either.
