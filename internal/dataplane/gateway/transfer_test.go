@@ -88,3 +88,20 @@ func TestMoveBelowClusterVersion4IsExactWithALateTable(t *testing.T) {
 		})
 	}
 }
+
+func TestMoveToTheSiteOrItsHolderBelowClusterVersion4IsExact(t *testing.T) {
+	for _, keys := range [][2]string{{"a", "site"}, {"b", "site"}, {"site", "a"}} {
+		for _, ids := range [][2]string{{"a", "b"}, {"b", "a"}} {
+			t.Run(fmt.Sprintf("keys %v, order of the tables %v", keys, ids), func(t *testing.T) {
+				t.Parallel()
+				n, originals := newKeyNetwork(t, keys[0], nil)
+				for _, id := range ids {
+					n.setKeyAtVersion3(id, originals[id], keys[1], nil, 0)
+					n.advance(200 * time.Millisecond)
+				}
+				n.advance(time.Second)
+				n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, 20*time.Millisecond)
+			})
+		}
+	}
+}
