@@ -57,6 +57,8 @@ The thread that the Go runtime's poller wakes runs that goroutine, and nobody po
 | Own thread | 45 to 54 | 119 to 321 |
 
 The runtime's monitor thread then takes about 5% of the relay's CPU time, so a node with one loop keeps the runtime's poller.
+A shard now sleeps out its batch interval in a raw call, which keeps its processor, so that thread has nothing to retake. It still blocks in an ordinary call while it waits for events.
+Together with a link test's flags, which the first shard had stored in every iteration, four shards at 2 Gbit/s took 0.69 and 0.80 cores, beside 0.74 and 0.88 at the same time.
 
 ## When shards start
 

@@ -30,8 +30,8 @@ func (p *peer) exchangeTestState(shared *sharedTest) {
 		view.receivedBytes += addedBytes
 	}
 	if p.ownsLink() {
-		shared.isRecovering.Store(p.isTestRecovering())
-		shared.needsFastRepair.Store(p.needsFastRepair())
+		storeIfChanged(&shared.isRecovering, p.isTestRecovering())
+		storeIfChanged(&shared.needsFastRepair, p.needsFastRepair())
 		return
 	}
 	view.isRecovering = shared.isRecovering.Load()
@@ -39,6 +39,13 @@ func (p *peer) exchangeTestState(shared *sharedTest) {
 	if announcedAt := monotime.Time(shared.lossAnnouncedAt.Load()); announcedAt != view.lossAnnouncedAt {
 		view.lossAnnouncedAt = announcedAt
 		p.session.DiscountTestLoss(announcedAt)
+	}
+}
+
+// storeIfChanged leaves flag in the caches of the other shards.
+func storeIfChanged(flag *atomic.Bool, value bool) {
+	if flag.Load() != value {
+		flag.Store(value)
 	}
 }
 

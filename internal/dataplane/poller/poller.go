@@ -163,7 +163,9 @@ func (p *Poller) UseOwnThread() error {
 
 func (p *Poller) blockThread() error {
 	for !p.isDone(0) {
-		if _, err := unix.EpollWait(p.root, p.events[:], -1); err != nil && !errors.Is(err, unix.EINTR) {
+		if p.socketEvents == 0 {
+			waitBriefly(p.root, p.events[:])
+		} else if _, err := unix.EpollWait(p.root, p.events[:], -1); err != nil && !errors.Is(err, unix.EINTR) {
 			return fmt.Errorf("wait for events: %w", err)
 		}
 	}

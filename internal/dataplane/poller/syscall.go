@@ -8,7 +8,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
-// None of these calls blocks. They are raw, because an ordinary one wakes the runtime's monitor thread.
+// These calls are raw, because an ordinary one wakes the runtime's monitor thread.
 
 func controlEpoll(instance, operation, descriptor int, events uint32) error {
 	return unix.EpollCtl(instance, operation, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)})
@@ -22,6 +22,14 @@ func readEvents(instance int, buffer []unix.EpollEvent) []unix.EpollEvent {
 		return nil
 	}
 	return buffer[:count]
+}
+
+// waitBriefly returns at an event of instance, or when the runtime preempts the goroutine. The goroutine
+// keeps its processor, which the monitor thread would otherwise poll for and take away in each batch interval.
+func waitBriefly(instance int, buffer []unix.EpollEvent) {
+	const noTimeout = ^uintptr(0)
+	address := unsafe.Pointer(unsafe.SliceData(buffer))
+	_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(instance), uintptr(address), uintptr(len(buffer)), noTimeout, 0, 0)
 }
 
 func isReadable(first, second int) bool {
