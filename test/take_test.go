@@ -156,15 +156,19 @@ links:
 	cluster.CreateStream("game", spec)
 	spec.Receivers = []string{"east"}
 	spec.Input = startTaggedEncoder(t, 'N')
-	spec.Outputs = map[string]api.URLList{"east": {"udp://" + socket.LocalAddr().String()}}
+	srtAddress := harness.FindFreeUDPAddress(t)
+	spec.Outputs = map[string]api.URLList{"east": {"udp://" + socket.LocalAddr().String(), "srt://" + srtAddress + "?mode=listener"}}
 	cluster.CreateStream("network", spec)
 	decoder.expectRuns(t, "output", "N")
+	srtDecoder := startTaggedDecoder(t, must.Get(srt.Dial("srt", srtAddress, srt.DefaultConfig())))
+	srtDecoder.expectRuns(t, "SRT output", "N")
 	cluster.RunCommand("stream", "take", "game", "--receivers", "east")
 	decoder.expectRuns(t, "output", "NG")
 	cluster.RunCommand("stream", "release", "game")
 	decoder.expectRuns(t, "output", "NGN")
 	cluster.RunCommand("stream", "take", "game", "--receivers", "east")
 	decoder.expectRuns(t, "output", "NGNG")
+	srtDecoder.expectRuns(t, "SRT output", "NGNG")
 	listAlarms := func() []api.Alarm {
 		return slices.DeleteFunc(must.Get(cluster.Client.ListAlarms(t.Context())), func(alarm api.Alarm) bool { return alarm.Target == "west" })
 	}
