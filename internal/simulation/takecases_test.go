@@ -152,3 +152,27 @@ func TestTakeOnLossyCircuits(t *testing.T) {
 	r.checkEast("network", "game", "network")
 	r.checkBystanders()
 }
+
+func TestTakeContinuesAfterALateExtensionOfItsTaker(t *testing.T) {
+	for _, options := range []regionOptions{
+		{eastCount: 4}, {eastCount: 4, hasPairs: true},
+		{eastCount: 4, networkLatencyMs: 400, gameLatencyMs: 400}, {eastCount: 4, hasPairs: true, networkLatencyMs: 400, gameLatencyMs: 400},
+	} {
+		t.Run(fmt.Sprintf("%+v", options), func(t *testing.T) {
+			t.Parallel()
+			r := startRegion(t, options)
+			endAt := r.network.Elapsed() + 3*time.Second
+			r.sendRequest(admission.UpdateStream{ID: "game", Patch: api.StreamPatch{EndAt: convertToWallClock(endAt)}})
+			r.sendRequest(newTake("game", "region=east"))
+			r.network.Run(endAt - r.network.Elapsed() - Period)
+			r.sendRequest(admission.UpdateStream{ID: "game", Patch: api.StreamPatch{OpenEnded: true}})
+			r.network.Run(4 * time.Second)
+			for _, id := range r.eastIDs {
+				deliveries := r.outputs[id].Deliveries
+				if last := deliveries[len(deliveries)-1]; last.Programme.Name != "game" || r.network.Elapsed()-last.At > maxTakePause {
+					t.Errorf("at %v, the last message at %s is %v, expected a recent one of game", r.network.Elapsed(), id, last)
+				}
+			}
+		})
+	}
+}

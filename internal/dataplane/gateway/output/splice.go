@@ -41,8 +41,10 @@ type loanState struct {
 
 // configureLoan precedes the update of o.takenAt.
 func (o *Interval) configureLoan(interval nodeapi.OutputInterval) {
+	// A take resumes if the extension of one of its streams arrives after that stream's end.
+	isResumed := o.phase == nodeapi.LoanReturning && interval.Loan == nodeapi.LoanStarting
 	o.phase = interval.Loan
-	if interval.TakenAt == o.takenAt && interval.Loan != nodeapi.LoanNone {
+	if interval.TakenAt == o.takenAt && interval.Loan != nodeapi.LoanNone && !isResumed {
 		return
 	}
 	if o.hasReturned {
@@ -80,6 +82,7 @@ func (o *Interval) cancelCut() {
 	o.dueAt = 0
 	o.returnAt = 0
 	o.hasReturned = false
+	o.IsOver = o.isIdle()
 }
 
 // followCut runs before the playout buffer releases the messages of a step.
@@ -147,16 +150,25 @@ func (o *Interval) spliceRivals(inAt monotime.Time) {
 func (r *Receiver) returnLoans(now monotime.Time, outputs []*Interval) monotime.Time {
 	deadline := monotime.Never
 	for _, output := range outputs {
-		if output.hasReturned || output.phase == nodeapi.LoanNone {
+		if output.phase == nodeapi.LoanNone {
+			continue
+		}
+		hasPartnerCut, hasPartnerReturned := output.site.getPartnerProgress()
+		if output.hasReturned {
+			if output.phase == nodeapi.LoanStarting && !hasPartnerReturned { // This gateway has followed a return that its table lacks.
+				output.cancelCut()
+				r.set.schedules.Reconcile()
+			}
 			continue
 		}
 		if output.phase == nodeapi.LoanReturning && output.returnAt == 0 && output.followRivalCuts(now) {
 			output.returnAt = max(now, r.playout.GetLatestPlayoutTime())
 		}
-		hasHolderCut, hasHolderReturned := output.site.getHolderProgress()
 		isDue := output.returnAt != 0 && now >= output.returnAt
+		// A standby returns the outputs together with the holder, because the next stream's lease may be at either gateway.
+		isStandby := output.site != nil && output.site.isHeldByPartner()
 		switch {
-		case hasHolderReturned, isDue && !hasHolderCut && output.phase == nodeapi.LoanReturning:
+		case isStandby && hasPartnerReturned, isDue && (!isStandby || !hasPartnerCut) && output.phase == nodeapi.LoanReturning:
 			output.hasReturned = true
 			output.IsOver = true
 			output.Backlog.Clear()
@@ -183,14 +195,13 @@ func (o *Interval) followRivalCuts(now monotime.Time) (areFollowed bool) {
 	return areFollowed
 }
 
-// getHolderProgress tells a standby what its partner has claimed of the takes of s, which may be nil. The standby
-// returns the outputs together with the holder, because the next stream's lease may be at either gateway.
-func (s *siteOutputs) getHolderProgress() (hasCut, hasReturned bool) {
-	if s == nil || !s.isHeldByPartner() {
+// getPartnerProgress returns what the partner's current claim tells of the takes of s, which may be nil.
+func (s *siteOutputs) getPartnerProgress() (hasCut, hasReturned bool) {
+	if s == nil || !s.lease.HasCurrentClaim() {
 		return false, false
 	}
 	claimed, sum := s.lease.GetPartnerClaim().ClockOffset, sumTakeRanks(s.outputs)
-	return claimed == sum && s.lease.HasCurrentClaim(), claimed == ^sum
+	return claimed == sum, claimed == ^sum
 }
 
 func hasReturned(output *Interval) bool { return output.hasReturned }
