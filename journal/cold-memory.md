@@ -30,6 +30,7 @@ Small changes were switches that each iteration drew at random.
 | All peers are scheduled before any transmits, and payloads are prefetched while sealing | -3.0%, -2.3% | -1.1%, -1.5% | Yes |
 | Prefetches three packets ahead, no read of the ring of keys, and a prefetched upstream | -1.5%, -3.4% | -1.2%, -2.5% | Yes. In batches of 8 ms at 7.5 Gbit/s, 9% against the time in the kernel |
 | All logs on huge pages, at 1.5 times the rates | -3.5%, -3.0% | -3.9%, -2.1% | For relays. A gateway has no spare slabs at first, so its loop would take [slow faults](startup-stalls.md) |
+| Each link's peer, session, keys and emulated circuit prefetched at the start of an iteration; an iteration's time in `full-rate --streams 55` | -2.4% | -1.9% | Yes |
 | The program's text on huge pages | -0.5% | -1.6% | No: it depends on the file system |
 | A timer slack of 1 ms, which slows the runtime's monitor thread | -0.5% | -2.2% | No: it delays paced outputs, and a build with cgo cannot set it for that thread |
 | Profile-guided optimization | +0.1% | -0.6% | No |

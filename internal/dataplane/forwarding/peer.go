@@ -53,9 +53,8 @@ type peer struct {
 	// markers holds the frames that transmit sends after the packets, by markersDueAt.
 	markers      []byte
 	markersDueAt monotime.Time
-	// transmitAt is when transmit must run again, and sendBuffer is where it encodes frames.
+	// transmitAt is when transmit must run again.
 	transmitAt monotime.Time
-	sendBuffer [wire.MaxFramesSize]byte
 	// hasJoined is set once the link has been up since the node lost it by being isolated or backlogged.
 	hasJoined bool
 	// degradeReason is set from the start of a degrade until the link is down or fully restored.
@@ -68,6 +67,9 @@ type peer struct {
 	ownsHub, isShared bool
 	// claim is what the latest Step has taken from a shared budget.
 	claim scheduler.Claim
+
+	// sendBuffer is where transmit encodes frames. PrefetchLinks loads what precedes it.
+	sendBuffer [wire.MaxFramesSize]byte
 }
 
 func (e *Engine) getOrAddPeer(linkKey string) *peer {

@@ -3,6 +3,7 @@ package forwarding
 import (
 	"unsafe"
 
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/prefetch"
@@ -129,5 +130,22 @@ func (b *branch) Prefetch(level int) {
 		b.stream.log.Prefetch(b.cursor.Next())
 	default:
 		prefetch.Value(unsafe.SliceData(b.stream.log.Get(b.cursor.Next()))) // The session prefetches the rest.
+	}
+}
+
+// PrefetchLinks precedes an iteration of the event loop. On a shared host no state is still in the cache after
+// a sleep, and the iteration would miss each link's lines one by one. See journal/cold-memory.md.
+func (e *Engine) PrefetchLinks() {
+	prefetch.Bytes(e, unsafe.Offsetof(e.streamCache))
+	prefetch.Value(&e.pipeline)
+	for _, peer := range e.peers {
+		prefetch.Bytes(peer, unsafe.Offsetof(peer.sendBuffer))
+	}
+	for level := range link.PrefetchLevelCount {
+		for _, peer := range e.peers {
+			if peer.session != nil {
+				peer.session.Prefetch(level)
+			}
+		}
 	}
 }

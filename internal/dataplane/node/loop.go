@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/prefetch"
 )
 
 // One iteration stops reading at either limit, so that a flood cannot delay the
@@ -58,6 +59,8 @@ func (n *Node) waitForWork(deadline monotime.Time) (monotime.Time, error) {
 // without a further event. hasBacklog reports that it has left datagrams or messages waiting.
 func (n *Node) runIteration() (deadline monotime.Time, hasBacklog bool) {
 	startedAt := monotime.Now()
+	prefetch.Value(n)
+	n.engine.PrefetchLinks()
 	now, isDrained := n.readSocket()
 	if pause := n.engine.GetPause(now); pause > plan.DetectionTime && n.options.OnStall != nil {
 		n.options.OnStall(now.Add(-pause), now)

@@ -51,6 +51,8 @@ type Port struct {
 	sender   Sender
 	events   []Event
 	channels []*channel
+	// hasFrames is set while a channel may have frames.
+	hasFrames bool
 	// query counts as the Replica does. The gateway is held until answeredQuery equals it.
 	query, answeredQuery uint64
 	isCutOff             bool
@@ -129,6 +131,7 @@ func (p *Port) Accept(output *Output) {
 		for _, c := range p.channels {
 			if c.peer == frame.Peer && len(c.frames) < maxQueuedFrameCount {
 				c.frames = append(c.frames, frame.Body)
+				p.hasFrames = true
 			}
 		}
 	}
@@ -136,11 +139,16 @@ func (p *Port) Accept(output *Output) {
 
 // SendFrames gives the engine the frames that it has room for. Call it before each Engine.Step.
 func (p *Port) SendFrames(now monotime.Time) {
+	if !p.hasFrames {
+		return
+	}
+	p.hasFrames = false
 	for _, c := range p.channels {
 		sentCount := 0
 		for sentCount < len(c.frames) && p.sender.SendTable(now, c.peer, c.frames[sentCount]) {
 			sentCount++
 		}
 		c.frames = slices.Delete(c.frames, 0, sentCount)
+		p.hasFrames = p.hasFrames || len(c.frames) > 0
 	}
 }

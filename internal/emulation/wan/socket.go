@@ -3,6 +3,7 @@ package wan
 import (
 	"net/netip"
 	"slices"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -31,6 +32,8 @@ type socket struct {
 	// due is the result of the latest Read, and offered holds the retained messages that it aliases.
 	due, offered  []udpbatch.Message
 	isDequeueOnly bool
+	// isDrained is set if the next Read starts an iteration of the event loop.
+	isDrained bool
 }
 
 // source is the far end of a link.
@@ -75,6 +78,9 @@ func (s *socket) OpenSibling(reader *udpbatch.Reader, options udpbatch.Options, 
 
 // Read implements udpbatch.Conn.
 func (s *socket) Read(now monotime.Time) ([]udpbatch.Message, bool) {
+	if s.isDrained {
+		s.prefetchSources()
+	}
 	for index := range s.offered {
 		s.reader.Release(&s.offered[index])
 	}
@@ -97,7 +103,23 @@ func (s *socket) Read(now monotime.Time) ([]udpbatch.Message, bool) {
 		}
 	}
 	s.dequeueDatagrams(now)
+	s.isDrained = isDrained
 	return s.due, isDrained
+}
+
+// prefetchSources lets the cache misses of an iteration overlap.
+func (s *socket) prefetchSources() {
+	s.isDrained = false
+	for _, from := range s.sources {
+		prefetch.Value(from)
+	}
+	for _, from := range s.sources {
+		prefetch.Value(from.link)
+		prefetch.Value(unsafe.SliceData(from.retained))
+	}
+	for _, from := range s.sources {
+		prefetch.Value(from.link.circuit)
+	}
 }
 
 // GetDeadline implements udpbatch.Conn.
