@@ -17,3 +17,6 @@ The log holds 10,240 events. With more alarms than that, each review would raise
 The leader therefore remembers the starts that have left the log, and writes at most 512 events in a review. A new leader raises such an alarm once more.
 
 An ending event now names its target. One without a target ends the alarms of all targets, as earlier releases meant it.
+
+A review of 3,022 healthy streams on 1,300 nodes takes 22 ms on one core of a busy machine (`BenchmarkAlarmReview`), or 0.045 cores.
+After a change it judges the changed sites again, which the dashboard's next read then finds cached.

@@ -85,3 +85,39 @@ func TestEachDefectHasAnAlarmAnEventAndAnIncidentThatNameIt(t *testing.T) {
 		t.Errorf("the healthy stream has the alarms %+v and the report %+v", alarms, report)
 	}
 }
+
+func TestDefectOfOneInputAndAMergeWithoutRTPHaveTheirTrueCauses(t *testing.T) {
+	stream := mpegtstest.Encode(t, mpegtstest.Television+"-t 40 -muxrate 900k")
+	cluster := harness.StartCluster(t, harness.MeshTopology)
+	for _, mode := range []api.SourceMode{api.SourceModeSwitch, api.SourceModeMerge} {
+		spec, input := newUDPSpec(t)
+		backupInput := harness.FindFreeUDPAddress(t)
+		spec.BackupSource = "west"
+		spec.BackupInput = "udp://" + backupInput
+		spec.SourceMode = mode
+		cluster.CreateStream(string(mode), spec)
+		playTransportStream(t, input, stream, mpegtstest.RemovePID(mpegtstest.PATPID))
+		playTransportStream(t, backupInput, stream, nil)
+	}
+
+	waitForIncident(t, cluster, "switch", api.CauseSourceSwitch)
+	waitForStream(t, cluster, "switch", "is on air with its backup input", func(described api.Stream) bool {
+		return described.InputStatus.IsStandby && described.InputStatus.HealthCause == api.CauseInputDefect && described.OnAirReceiverCount == 1
+	})
+	harness.WaitUntil(t, "the defect of the standby is only a warning", func() bool {
+		alarms := listStreamAlarms(t, cluster, "switch")
+		return len(alarms) == 1 && alarms[0].Kind == api.AlarmInputDefect && alarms[0].Severity == api.SeverityWarning
+	})
+
+	report := waitForIncident(t, cluster, "merge", api.CauseInputLost)
+	isOtherFault := func(incident api.Incident) bool { return incident.Site == "east" && incident.Cause != api.CauseInputLost }
+	if slices.ContainsFunc(report.Incidents, isOtherFault) || report.Receivers["east"].ErroredSeconds == 0 {
+		t.Errorf("the merge has the report %+v, expected errored time with only input-lost", report)
+	}
+	if !slices.ContainsFunc(listStreamAlarms(t, cluster, "merge"), func(alarm api.Alarm) bool {
+		return alarm.Cause == api.CauseInputLost && alarm.Severity == api.SeverityCritical && strings.Contains(alarm.Message, "not RTP")
+	}) {
+		t.Error("the merge has no critical alarm that names RTP")
+	}
+	t.Log(cluster.RunCommand("alarms"), cluster.RunCommand("stream", "report", "switch"), cluster.RunCommand("stream", "report", "merge"))
+}
