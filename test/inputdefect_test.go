@@ -110,7 +110,9 @@ func TestDefectOfOneInputAndAMergeWithoutRTPHaveTheirTrueCauses(t *testing.T) {
 	})
 
 	report := waitForIncident(t, cluster, "merge", api.CauseInputLost)
-	isOtherFault := func(incident api.Incident) bool { return incident.Site == "east" && incident.Cause != api.CauseInputLost }
+	isOtherFault := func(incident api.Incident) bool {
+		return incident.Site == "east" && incident.Cause != api.CauseInputLost
+	}
 	if slices.ContainsFunc(report.Incidents, isOtherFault) || report.Receivers["east"].ErroredSeconds == 0 {
 		t.Errorf("the merge has the report %+v, expected errored time with only input-lost", report)
 	}
