@@ -1,0 +1,48 @@
+# The gap at a relay's death under load
+
+## Problem
+
+`full-rate` had gaps of 100 to 300 ms, where an idle network has 22 to 34. The limit is about 15 ms plus the packet spacing: 6 ms of silence, and the delay that the best detour adds.
+
+Every node logged each suspicion, subscription and first packet with the host's clock. These are the parts of the longest gaps in one run on each of two machines, in ms.
+On the slow one the nodes took 25 of 32 cores with batches of 8 ms. On the fast one they took 22 with batches of 2 ms.
+
+| Part | Slow machine | Fast machine, 99th percentile |
+| --- | --- | --- |
+| Detection, with the link's delay | 36 to 48 | 19 to 22 |
+| Subscription, over 4 to 8 hops | 25 to 40 | Not traced |
+| Replay over the same hops | 35 to 55 | Not traced |
+| Gaps at 50, 90, 99 and 100% of the receivers | 58, 100, 133, 156 | 21, 46, 66, 75 |
+| Longest gap without a fault | 108 | 33 |
+| A relay's time: computing, sending, waiting for a core, idle | 15%, 8%, 28%, 49% | Not recorded |
+
+The last receivers were behind the longest detours. On the slow machine a gap also grows without a fault, by 5 to 25 ms at each hop. A relay that has a backlog uses up its time slice, and then waits for a core in the middle of an iteration.
+
+## Options
+
+One run each, unless a cell has several. No row had more than 2% steal time.
+
+| Change | Machine | Longest gap, ms | Kept |
+| --- | --- | --- | --- |
+| [Plans with fewer hops](short-detours.md#busy-hosts-and-the-lead-of-a-feed), no feeds | Fast | 74, 75, 69, 74, 68, with the variants below | Yes |
+| Also the feeds that are worth over 50 ms: 6 Gbit/s and 1.2 cores more | Fast | 76; 52 at the 99th percentile | No |
+| Those worth over 38 ms: 11 Gbit/s and 2.4 cores more | Fast | 52; 45 at the 99th percentile | Yes |
+| All feeds whatever the contention, with 25 streams | Slow | 36, against 43 | No: with 400 they [fill the host](feeds-fill-a-shared-host.md) |
+| Batches of 2 ms for 60 ms after a detour's subscription | Slow | 210, against 145 and 192 | No: false suspicions start it too |
+| Relays at 4 ms at most, whatever their neighbours' load | Slow | 160, with late delivery on 27 cores | No |
+| A timeout without the term for lag | 10% to 30% steal time | Ten times the false suspicions | No |
+| Silence measured from a datagram's arrival in the kernel | Slow | No change, and two to three times the false suspicions | No |
+| The timeout ends the sleep between two batches | Slow | Within the noise; at most one batch interval | Yes |
+| An overload only after 16 ms of lag, not after one stall | Slow | 175, 227; as many overloaded relays | No |
+
+The veto of a suspicion's detour stays. It needs a mean lag of 16 ms, which no quiet run had.
+
+A second socket, on which subscriptions would wake a sleeping loop, was not built. With feeds a detour pulls over about three hops, so it would save about 3 ms.
+
+## What stands in the way
+
+- **CPU time.** With 55 streams and equal traffic, `c0872c7` takes 17.8 cores and this build 21.5 to 22.9. The kernel's share is the same.
+  The rest is spread over [a hundred functions](cold-memory.md) that each start cold. A slow machine therefore cannot afford short batches or any feed in `full-rate`, and `c0872c7` is faster there.
+  That release's emulator also gave a late node a higher priority, which a real node lacks.
+- **Stalls.** Even at 25 streams and 0.2% steal time, some node waits 14 to 28 ms about once a second. That is the gap without a fault.
+- **The detours' delay.** The plans' expected gap is 28 ms, and the simulation has 30.
