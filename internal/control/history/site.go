@@ -38,6 +38,14 @@ func (s *siteSchedule) getSchedule(at int64) verdict.Schedule {
 	return verdict.Unscheduled
 }
 
+// addDueTime takes periods in order, each with the version that applied in it.
+func (s *siteSchedule) addDueTime(period interval, v version) {
+	s.due = s.due.appendInterval(period)
+	if v.StartAt != 0 {
+		s.booked = s.booked.appendInterval(period)
+	}
+}
+
 // collectSchedules returns the schedule of each site that the query selects.
 func (b *streamBuilder) collectSchedules() map[string]*siteSchedule {
 	schedules := map[string]*siteSchedule{}
@@ -59,10 +67,13 @@ func (b *streamBuilder) collectSchedules() map[string]*siteSchedule {
 			}
 			schedule := getSchedule(node.Site)
 			if _, isOnDemand := slices.BinarySearch(v.OnDemandSites, node.Site); isOnDemand {
+				for _, part := range collectTakeTime(v.Takes, node.Site, due) {
+					schedule.addDueTime(part, v)
+				}
 				continue
 			}
-			if schedule.due = schedule.due.appendInterval(due); v.StartAt != 0 {
-				schedule.booked = schedule.booked.appendInterval(due)
+			for _, part := range newIntervalSet(due).subtract(collectTakeTime(v.Loans, node.Site, due)) {
+				schedule.addDueTime(part, v)
 			}
 			if preempted.end > preempted.start {
 				schedule.preempted = schedule.preempted.appendInterval(preempted)

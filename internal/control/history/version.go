@@ -35,8 +35,11 @@ type version struct {
 	SuspendedSites   []string `cbor:"13,keyasint,omitempty"`
 	// UnusedGateways holds the receiving gateways for which verdict.Gateway.IsUnused is set.
 	UnusedGateways []string `cbor:"14,keyasint,omitempty"`
-	// OnDemandSites holds the receivers that have the stream only during a take. They are due while they are on air.
+	// OnDemandSites holds the receivers that have the stream only during one of Takes.
 	OnDemandSites []string `cbor:"20,keyasint,omitempty"`
+	// Takes holds the takes in which the stream is the taker, and Loans those in which it is the owner.
+	Takes []takePeriod `cbor:"21,keyasint,omitempty"`
+	Loans []takePeriod `cbor:"22,keyasint,omitempty"`
 }
 
 // hop is one node of a version.
@@ -61,6 +64,7 @@ type Catalog struct {
 type catalogEntry struct {
 	graph  *topology.Graph
 	stream *state.Stream
+	takes  []takePeriod
 	// at is the At of the latest version.
 	at int64
 }
@@ -72,22 +76,24 @@ func (e catalogEntry) hasSameVersion(other catalogEntry) bool {
 		slices.Equal(e.stream.Spec.Receivers, other.stream.Spec.Receivers) && slices.Equal(e.stream.SuspendedReceivers, other.stream.SuspendedReceivers) {
 		buildVersion = newVersionWithoutHops
 	}
-	return reflect.DeepEqual(buildVersion(e.graph, e.stream), buildVersion(other.graph, other.stream))
+	return slices.Equal(e.takes, other.takes) && reflect.DeepEqual(buildVersion(e.graph, e.stream), buildVersion(other.graph, other.stream))
 }
 
 // Update returns the archive's entries for the streams that have changed since the previous call.
 func (c *Catalog) Update(now time.Time, current *state.State) (entries []archive.Entry) {
-	previous := c.streams
+	previous, takesByTaker := c.streams, groupTakesByTaker(current)
 	c.streams = make(map[uint32]catalogEntry, len(previous))
 	for _, stream := range current.ListStreams() {
 		if stream.Phase == state.PhaseDeferred {
 			continue
 		}
 		entry, isKnown := previous[stream.Number]
-		if isExpiring := now.UnixNano()-entry.at > int64(versionLifetime-time.Hour); stream != entry.stream || isExpiring {
-			next := catalogEntry{current.Graph(), stream, entry.at}
+		takes, isExpiring := takesByTaker[stream.Number], now.UnixNano()-entry.at > int64(versionLifetime-time.Hour)
+		if stream != entry.stream || isExpiring || !slices.Equal(takes, entry.takes) {
+			next := catalogEntry{current.Graph(), stream, takes, entry.at}
 			if !isKnown || isExpiring || !next.hasSameVersion(entry) {
 				changed := newVersion(next.graph, stream)
+				changed.Takes = takes
 				changed.At, next.at = now.UnixNano(), now.UnixNano()
 				entries = changed.appendTo(entries)
 			}
@@ -115,6 +121,9 @@ func newVersionWithoutHops(graph *topology.Graph, stream *state.Stream) version 
 		Source: graph.NodeID(tree.Source), SourceSite: graph.Site(graph.NodeSite(tree.Source)).ID,
 		StartAt: convertToNanoseconds(stream.Spec.StartAt), EndAt: convertToNanoseconds(stream.GetEndAt()), SuspendedSites: stream.SuspendedReceivers,
 		OnDemandSites: stream.ListOnDemandSites(),
+	}
+	for _, take := range stream.Takes {
+		v.Loans = append(v.Loans, newTakePeriod(take))
 	}
 	for _, receiver := range tree.ListReceivers(graph) {
 		if stream.HasOutputsOnlyAtPartner(graph, receiver) {

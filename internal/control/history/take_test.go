@@ -1,0 +1,31 @@
+package history
+
+import "testing"
+
+func TestOutageDuringATakeCountsForTheTakerAlone(t *testing.T) {
+	for name, test := range map[string]struct {
+		isTaker            bool
+		takeStart, takeEnd float64
+		expected           string
+	}{
+		"taker":                        {true, 20, 80, "100 10 0, gateway-down east 10000"},
+		"taker after its take":         {true, 20, 30, "90 0 0"},
+		"owner":                        {false, 20, 80, "90 0 0"},
+		"owner whose outputs return":   {false, 20, 46, "94 4 0, gateway-down east 4000"},
+		"owner before its booked take": {false, 70, 80, "100 10 0, gateway-down east 10000"},
+	} {
+		f := newStreamFixture(t, "east")
+		f.addProcess("east", 0, 40)
+		f.addProcess("east", 50, 100)
+		takes := []takePeriod{{Site: "east", StartAt: f.getTime(test.takeStart).UnixNano(), EndAt: f.getTime(test.takeEnd).UnixNano()}}
+		if test.isTaker {
+			f.stream.OnDemandSites, f.stream.Takes = []string{"east"}, takes
+		} else {
+			f.stream.Loans = takes
+		}
+		f.addVersion(1, f.stream)
+		if actual := f.formatReport(); actual != test.expected {
+			t.Errorf("%s: got %q, expected %q", name, actual, test.expected)
+		}
+	}
+}
