@@ -17,6 +17,7 @@ func TestOutageDuringATakeCountsForTheTakerAlone(t *testing.T) {
 		f := newStreamFixture(t, "east")
 		f.addProcess("east", 0, 40)
 		f.addProcess("east", 50, 100)
+		f.addLinkFailure("r1", "east", 40, 50)
 		takes := []takePeriod{{Site: "east", StartAt: f.getTime(test.takeStart).UnixNano(), EndAt: f.getTime(test.takeEnd).UnixNano()}}
 		if test.isTaker {
 			f.stream.OnDemandSites, f.stream.Takes = []string{"east"}, takes
