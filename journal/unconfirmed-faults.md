@@ -15,4 +15,3 @@ None has a reproduction on an unloaded machine, or a test.
 | Combined schedule 41881 | A pair that got its outputs back while its first gateway had a backlog started them 1 s late. The seed passes since links have [windows](link-window.md), but no fix aimed at it |
 | An outside check on a loaded machine | After a restore from a backup, a report showed 100% availability over an outage in 1 of 4 runs, and in 1 of 3 with `dbaeebd` |
 | The same | With one interface stalled, other links lost messages in 2 of 10 runs. With large GSO batches dropped, 5 of 6 runs lost some; the one that was measured lacked CPU time. On an idle machine, two runs of the first and one of the second lost nothing |
-| Wide schedule 4857 | A relay that stops for 108 of every 152 ms causes a gap of 384 ms on full, long links |
