@@ -13,7 +13,8 @@
 ## Answer
 
 One event loop cannot carry the busiest relays. They must send 9 to 11 Gbit/s, which takes about all of a Zen 5 core and more than a Zen 3 core has, so any steal overloads them (runs a to g).
-With their default two or four shards, [which the emulator can now run](emulated-shards.md), the network holds the rate (runs from i2). On quiet hosts the longest gap is below 300 ms.
+With their default two or four shards, [which the emulator can now run](emulated-shards.md), the network holds the rate (runs from i2). It delivered at least 99% and lost no reliable message in both runs
+on 32 hosts of which none lost a quarter of its time (j2, k3), and in k1 and k2 with more steal. Only j1 and j2 kept every gap below 300 ms.
 A host that loses about 60% of its time for seconds still overloads its relays.
 
 ## Runs
@@ -34,6 +35,7 @@ From runs b on, I left out the 2 to 14 hosts with the most steal in a short test
 | h1 to h4 | `2a0507b` | Zen 4. Each shard has its own socket, and the hosts are balanced by the planned load. A relay's cores are its share of that load, so only the busier ones have shards. h3 has `--shards 1` |
 | i1 to i5 | `2a0507b` | In i1, i2 and i4 a relay counts on all its host's cores, which became the default. i4 has a shard for each 10 Gbit/s of capacity, and i5 `--shards 1` |
 | j1 to j4 | `d44955b` | Zen 3 |
+| k0 to k3 | `980fa34` | Zen 3. k0 selected the hosts |
 
 Steal is that of the worst host over the run. A stall is a late loop or a late bundle. The gaps are each receiver's longest, at 50 / 90 / 99 / 100% of 17,176.
 
@@ -82,6 +84,10 @@ Steal is that of the worst host over the run. A stall is a late loop or a late b
 | j2 | 32 | 13% | 112 | 151.9 | 0 | 56 / 82 / 119 / 192 | 93 |
 | j3 | 32 | 26% | 233 | 149.2 | 1.6 million | 80 / 792 / 7,751 / 9,464 | 90 |
 | j4 | 32 | 58% | 212 | 149.2 | 0 | 80 / 939 / 4,203 / 9,808 | 94 |
+| k0 | 44 | 50% | 232 | 151.8 | 0 | 62 / 278 / 1,146 / 2,072 | 98 |
+| k1 | 32 | 36% | 1,114 | 151.1 | 0 | 58 / 327 / 1,536 / 2,263 | 92 |
+| k2 | 32 | 42% | 293 | 150.8 | 0 | 80 / 328 / 1,024 / 2,705 | 88 |
+| k3 | 32 | 21% | 179 | 151.7 | 0 | 70 / 228 / 531 / 1,046 | 90 |
 
 ## Where the time goes
 
@@ -133,6 +139,10 @@ receivers behind the dead relay. The nodes' time is in percent of a core at the 
 | j2 | 19 / 22 / 22 | 52 / 85 / 319 | 13 / 224 / 426 | 70 / 20 / 8 / 11 | 26 / 2 / 7 / 65 |
 | j3 | 28 / 31 / 64 | 73 / 133 / 387 | 92 / 289 / 964 | 68 / 18 / 8 / 12 | 26 / 2 / 7 / 65 |
 | j4 | 26 / 174 / 174 | 77 / 473 / 2,730 | 12 / 150 / 1,299 | 71 / 20 / 9 / 9 | 26 / 2 / 9 / 62 |
+| k0 | 28 / 34 / 34 | 48 / 135 / 1,134 | 31 / 223 / 1,436 | 78 / 19 / 4 / 12 | 27 / 2 / 4 / 67 |
+| k1 | 22 / 46 / 73 | 145 / 305 / 1,125 | 48 / 335 / 959 | 68 / 20 / 8 / 12 | 26 / 2 / 8 / 64 |
+| k2 | 24 / 53 / 101 | 77 / 144 / 528 | 44 / 218 / 656 | 64 / 20 / 10 / 13 | 26 / 2 / 9 / 64 |
+| k3 | 18 / 21 / 21 | 58 / 100 / 365 | 24 / 159 / 402 | 66 / 20 / 9 / 12 | 26 / 2 / 8 / 64 |
 
 ### Why the last ones were last
 
@@ -154,6 +164,9 @@ For these runs I grouped the gaps above 300 ms by stream and time, and took the 
 | i3 | `mke` after the death, with one shard |
 | j1, j2 | None. j2 broke P2 at two receivers, whose latency rose by 304 and 326 ms |
 | j3, j4 | `was` after the death, while one host lost 60% for the last 10 s. In j4 a host lost 58% throughout |
+| k1 | `slc` and `bil`, which carry detours around the dead `den`, on a host with 36% steal. Bundles to that host once took 1.1 s |
+| k2 | `mci`, `oma` and `dsm` on hosts that lost up to 64% of a second, and after the death `abq` on one with 31% steal |
+| k3 | None before 30 s. Then `sfo` and `smf`, whose two hosts lost over 50% for some seconds, and `was` and `atl`, which I did not trace |
 
 In runs g, the report gave 1% to 3% of the long gaps the cause `stall`, 68% to 89% `overload`, 7% to 26% `failure` and 3% to 4% `unknown`.
 
@@ -163,7 +176,7 @@ Repeated stalls also make links unstable, which is probably why the managers rep
 
 ## What stands in the way
 
-- The hosts. In the four clusters from runs h on, 4% to 40% of them lost over a fifth of their time, and which ones changes within minutes. A relay with two shards on Zen 3 has a third of its time to spare, so it falls behind at 60% steal.
+- The hosts. In the five clusters from runs h on, 4% to 40% of them lost over a fifth of their time, and which ones changes within minutes. A relay with two shards on Zen 3 has a third of its time to spare, so it falls behind at 60% steal.
 - More shards do not pay (i4): twice the lanes make smaller batches and 38,000 bundles a second, the relays wait twice as long for a core, and the gaps are no shorter.
 - A relay chooses its shard count once, from its links' capacity, which says little about its load: `chi` and `den` send the most and have two shards, `smf` sends half as much and has four.
 
