@@ -28,10 +28,10 @@ func listCutOffReceivers(current *state.State, base *plan.Plan, generations []st
 	if !outage.Intersects(base) {
 		return nil
 	}
-	unreached := slices.DeleteFunc(base.ListReceivers(graph), func(receiver topology.NodeIndex) bool {
-		delivers := func(generation state.Generation) bool { return outage.Delivers(generation.Plan, receiver) }
-		return outage.ContainsNode(receiver) || slices.ContainsFunc(generations, delivers)
-	})
+	unreached := slices.DeleteFunc(base.ListReceivers(graph), outage.ContainsNode)
+	for _, generation := range generations {
+		unreached = outage.RemoveDelivered(generation.Plan, unreached)
+	}
 	var cutOff []topology.NodeIndex
 	for _, origin := range base.ListOrigins(graph) {
 		if len(unreached) > 0 && !outage.ContainsNode(origin) {

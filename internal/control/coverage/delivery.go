@@ -25,6 +25,24 @@ func (o *Outage) Delivers(p *plan.Plan, receiver topology.NodeIndex, uncoveredAr
 	return t.traceFeed(p, receiver) && t.traceFeed(p.RemoteBackup, receiver)
 }
 
+// RemoveDelivered deletes from receivers those for which Delivers is true. It is faster than a call for each.
+func (o *Outage) RemoveDelivered(p *plan.Plan, receivers []topology.NodeIndex) []topology.NodeIndex {
+	if p.RemoteBackup != nil || len(receivers) == 0 {
+		return slices.DeleteFunc(receivers, func(receiver topology.NodeIndex) bool { return o.Delivers(p, receiver) })
+	}
+	t := tracer{outage: o, nextFailure: topology.NoFailure, nodeNumbers: numberNodes(o.graph, p)}
+	return slices.DeleteFunc(receivers, func(receiver topology.NodeIndex) bool { return t.traceFeed(p, receiver) })
+}
+
+// numberNodes returns the tracer.nodeNumbers of p.
+func numberNodes(graph *topology.Graph, p *plan.Plan) []int32 {
+	numbers := make([]int32, graph.NodeCount())
+	for offset, node := range p.Nodes {
+		numbers[node.Index] = int32(offset + 1)
+	}
+	return numbers
+}
+
 // DeliversFrom reports whether p carries what origin originates to receiver during the outage.
 func (o *Outage) DeliversFrom(p *plan.Plan, origin, receiver topology.NodeIndex) bool {
 	if o.ContainsNode(origin) || !slices.Contains(p.ListOrigins(o.graph), origin) {

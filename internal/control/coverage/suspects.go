@@ -46,10 +46,7 @@ func findSuspects(finders []*suspectFinder, receiver topology.NodeIndex) suspect
 
 func (f *suspectFinder) indexNodes() {
 	f.results = make([]suspects, 1+len(f.plan.Nodes)) // The first stands for every node that the plan lacks.
-	f.nodeNumbers = make([]int32, f.outage.graph.NodeCount())
-	for offset, node := range f.plan.Nodes {
-		f.nodeNumbers[node.Index] = int32(offset + 1)
-	}
+	f.nodeNumbers = numberNodes(f.outage.graph, f.plan)
 }
 
 func (f *suspectFinder) visitNode(index topology.NodeIndex) suspects {

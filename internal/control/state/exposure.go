@@ -155,11 +155,13 @@ func (s *State) ListUnreachedReceivers(stream *Stream, outage *coverage.Outage) 
 	if outage.IsEmpty() {
 		return nil
 	}
+	unreached := stream.Base().Plan.ListReceivers(s.graph)
+	for _, generation := range stream.Generations {
+		unreached = outage.RemoveDelivered(generation.Plan, unreached)
+	}
 	var ids []string
-	for _, receiver := range stream.Base().Plan.ListReceivers(s.graph) {
-		if !slices.ContainsFunc(stream.Generations, func(generation Generation) bool { return outage.Delivers(generation.Plan, receiver) }) {
-			ids = append(ids, s.graph.NodeID(receiver))
-		}
+	for _, receiver := range unreached {
+		ids = append(ids, s.graph.NodeID(receiver))
 	}
 	return ids
 }

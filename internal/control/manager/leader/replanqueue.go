@@ -91,7 +91,7 @@ func (q *replanQueue) getDecidingLimit(task *replanTask) int {
 	case task.request.IsOptional:
 		return 1
 	case len(q.waiting) >= minRemoteBacklog:
-		return 2 * q.maxDecidingCount
+		return q.maxDecidingCount + (q.maxDecidingCount+1)/2
 	}
 	return min(q.maxDecidingCount, max(2, q.maxDecidingCount/2))
 }

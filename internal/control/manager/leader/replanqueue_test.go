@@ -55,7 +55,7 @@ func TestFollowersPlanOnlyABacklog(t *testing.T) {
 		id := fmt.Sprint("s", index)
 		tasks = append(tasks, &replanTask{request: admission.ReplanStream{ID: id}, stream: &state.Stream{ID: id}})
 	}
-	queue := &replanQueue{maxDecidingCount: 3, tasks: map[string]*replanTask{}, startTask: func(task *replanTask) { started = append(started, task) }}
+	queue := &replanQueue{maxDecidingCount: 4, tasks: map[string]*replanTask{}, startTask: func(task *replanTask) { started = append(started, task) }}
 	queue.addTasks(tasks)
 	if len(started) != 6 {
 		t.Errorf("%d tasks have started, expected 6", len(started))
