@@ -60,6 +60,7 @@ Of 1,200 schedules with takes, 20 failed after the first fixes.
 | After a restart during a take, the owner aired until the taker's first message | An owner that has not been received yet starts as yielded |
 | A pair waited 1 s for the taker's lease if the partner had just failed | A lent output has never been sent without a lease, so the usual timeout applies |
 | An extension that arrived after the taker's end resumed the take in the table only, so the outputs stayed silent (found by reading) | The interval becomes pending again |
+| A gateway that waited for its cut took the stream to restore its partner, and delivered a packet twice | A stream that has yielded starts no epoch and keeps no graft |
 | A taker was deleted, and the site had not got the table | The end signal in the stream brings the owner back |
 
 Two faults are open. If a release reaches only the gateway that gets the owner from its partner, that partner has no feed to give until it has the table (seed 1469). It could subscribe for its child, but both streams

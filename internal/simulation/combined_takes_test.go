@@ -126,6 +126,7 @@ func TestTakeSeedsThatFoundDefects(t *testing.T) {
 		"a gateway waits for a partner that has cut":                     187,
 		"two gateways wait for each other":                               985,
 		"the owner airs after a restart":                                 707,
+		"a gateway that waits for its cut restores its partner":          517,
 		"a silent owner delays the return":                               947,
 	} {
 		t.Run(defect, func(t *testing.T) {

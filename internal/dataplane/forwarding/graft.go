@@ -127,7 +127,7 @@ func (s *Stream) checkGraft(now monotime.Time) {
 	}
 	upstream, successor := graft.upstream, s.findUpstream(graft.successor)
 	switch {
-	case s.source != nil || (!s.needsOwnFeed() && !s.hasGraftChild(nil)) || s.isGraftOvertaken(now):
+	case s.source != nil || s.hasYielded || (!s.needsOwnFeed() && !s.hasGraftChild(nil)) || s.isGraftOvertaken(now):
 		s.cancelGraft(now)
 	case graft.successor != nil && successor != nil && s.isLive(now) && s.isSynchronized(successor, graft.reversionSequence):
 		s.cancelGraft(now)

@@ -139,7 +139,7 @@ func (s *Stream) followEpoch(now monotime.Time, upstream *upstream, id wire.Pack
 	isNewTerm := id.Epoch.Supersedes(s.epoch)
 	isObsolete := id.Epoch == s.previousEpoch || (s.epoch.Supersedes(id.Epoch) && slices.Contains(s.earlierEpochs[:], id.Epoch))
 	isSuccessor := !isObsolete && (isNewTerm || upstream.epoch == s.epoch)
-	if !upstream.isSubscribed || s.precedesYield(id) || s.awaitsOtherPaths(now, upstream, id) || (!isSuccessor && now.Sub(s.receivedAt) < epochTimeout) {
+	if !upstream.isSubscribed || s.hasYielded || s.precedesYield(id) || s.awaitsOtherPaths(now, upstream, id) || (!isSuccessor && now.Sub(s.receivedAt) < epochTimeout) {
 		return false
 	}
 	if isNewTerm && s.hasPosition(now) {

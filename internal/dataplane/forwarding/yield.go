@@ -78,8 +78,8 @@ func (s *Stream) updateYield(now monotime.Time) monotime.Time {
 	if !s.knowsAccessPoint(now) { // A booked take then loses no time to the query.
 		s.queryAccessPoint(now)
 	}
-	deadline := s.decideCut(now)
 	next := s.engine.streams[s.entry.YieldsTo]
+	deadline := min(s.decideCut(now), s.reportCut(now, next))
 	isReplaced := s.output != nil && next != nil && !next.hasEndedAtSource && (!s.isWanted || (next.epoch != 0 && !next.IsCutPending()))
 	if isReplaced && !s.hasYielded && s.epoch != 0 {
 		s.yieldedAt = s.GetOutputID()
@@ -127,19 +127,18 @@ func (s *Stream) decideCut(now monotime.Time) monotime.Time {
 		s.cut.AnnouncedAt = knownAt
 	}
 	s.wakeReplacedStreams(now)
-	s.reportCut(now)
 	return monotime.Never
 }
 
-// reportCut tells the parents of the replaced streams, of which only a gateway acts on it.
-func (s *Stream) reportCut(now monotime.Time) {
-	for _, number := range s.entry.ReplacedStreams {
-		if replaced := s.engine.streams[number]; replaced != nil {
-			for _, upstream := range replaced.upstreams {
-				upstream.peer.control.enqueue(now, wire.AccessQuery{Stream: s.number, HasCut: true}.Append(s.engine.sendBuffer[:0]))
-			}
-		}
+// reportCut tells the parents, of which only a gateway acts on it, that next has replaced s here. It returns when to repeat that.
+func (s *Stream) reportCut(now monotime.Time, next *Stream) monotime.Time {
+	if next == nil || next.IsCutPending() || !s.isWanted || now.Sub(next.cut.DecidedAt) > nodeapi.MaxCutDelay {
+		return monotime.Never
 	}
+	for _, upstream := range s.upstreams {
+		upstream.peer.control.enqueue(now, wire.AccessQuery{Stream: next.number, HasCut: true}.Append(s.engine.sendBuffer[:0]))
+	}
+	return now.Add(accessQueryInterval)
 }
 
 // hasPrimaryChild reports whether a child that is not also a primary parent relies on this node's feed without a failure.
