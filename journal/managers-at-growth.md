@@ -186,6 +186,7 @@ started another round of bypasses and invalidated every cached exposure, so the 
   Each stream then needs one bypass, at 64 a second. A new stream's base plan avoids the set's backbone links, which costs the leader nothing when a follower plans.
 
 The price is that a cut-off by two such links gets no reconnection of its own, but ends with one of the faults or with the stream's bypass. A relay's failure keeps its pace.
+[Random flaps](churn.md) later changed this rule.
 
 ### Before and after, on five cores
 
@@ -247,6 +248,47 @@ Two runs of `2ba7de5` on 32 cores, each stopped after 400 s, so the phases after
 | Partial bypasses that a fresh plan confirmed | 13 of 16 | 15 of 16 |
 
 The leader used 7.4 to 7.6 of its 8 cores during the re-protection, and the followers 9 to 10 of their 16.
+
+## Followers plan bypasses
+
+The leader was saturated during the re-protection, while the followers had six idle cores. Milliseconds of one core for each stream of the busiest relay,
+over the first 1,032, in one process that holds the 4,000 streams:
+
+| Step | Where | Time |
+| --- | --- | --- |
+| Plan the bypass. Over all 3,458 it takes 15, because later ones lack capacity | A follower, before the leader | 6.9 |
+| Check that it is valid and fits, and stage it | Leader | 2.1 |
+| Its exposures, before and after | Leader, for reads | 0.6 |
+| Encode its table entries | Each replica with watches | 1.6 |
+
+The check runs no planner, and builds the degraded ledger only for the arcs that are nearly full. It kept 98.6% of the bypasses that were planned up to 40 streams earlier.
+
+**The first version was far slower than the leader alone:** 443 of 3,447 bypasses in 60 s. Six tasks were in progress, and each waited for seconds behind all creates for a follower.
+The creates' plans then waited again for the leader, which found most of them outdated and searched itself. The followers spent about 60 ms for each admitted create.
+Now 24 creates at most are between their request for a plan and their decision, and the others wait before they ask.
+
+| Change | Before | After | Measured in |
+| --- | --- | --- | --- |
+| That window, and a plan is not outdated by a site's own two links or by 1/32 of an arc's capacity | 2.84 | 0.26 | The leader's cores in searches, during the creates |
+| The heap grows by four times its live size, up to 2 GiB | 1.29 | About 0.5 | The leader's cores in the collector, after the relay's death. The resident memory peaks at 4.6 GB |
+| The leader leaves its watches to the followers | 1.08 | Below 0.1 | The leader's cores in tables and watches, after the relay's death |
+| A snapshot follows entries of half its size | 0.23 | 0.07 | The leader's cores in snapshots. A restart of all took 8.7 s in place of 2.8, but after other phases |
+
+These were made together, and the figures are from the profiles. With the looser rule, plans that are 96 requests behind are kept in 92% of the cases, and load the backbone with 5,592 Gbit/s in place of 5,581.
+Not measured by themselves: each plan after several failures updates the last sum of all detours, and the first assignment of uncovered arcs uses all cores.
+
+The idle phase used to begin with the last create, and so contained the first read of all streams and the receivers' records at 2 and 16 s: 1.19 cores, of which 0.36 were the history.
+It now begins 20 s later. So its 0.37 cores are not all a gain of the product. The watches were about 0.2 of the difference.
+
+[docs/api.md](../docs/api.md#performance) has the results. What stands in the way now:
+
+- **Creates during a failure.** The bypasses fill a network that was sized for 4,000 streams, so the followers' plans no longer fit. The leader then took 2.7 cores for searches, bypasses and refusals of creates.
+  0.74 of those release every draining stream on a copy of the state, once for each refusal, to see whether waiting would help. The more deletions wait, the longer that takes. One shared, incrementally drained ledger would end that loop.
+- **Partial bypasses.** A repair that lacks capacity is kept, and the search for a complete one runs one stream at a time afterwards. When the load ended, a full search completed 12, 1 and 1 of 16 sampled ones.
+  The six refused streams after three relays' deaths were all confirmed.
+- **Three relays.** The leader plans all reconnections, beside the creates and the first reads of 4,000 new exposures. Neither waits for them.
+- **Reads after a failure** compute each exposure twice, before and after its bypass, and take up to 1.2 s.
+- **At 1,000 relays and 10,000 streams,** by extrapolation from a plan's 88 ms against 22, a bypass takes about 60 ms. The followers' twelve workers then need 45 s for 9,000 streams with no create beside them. I did not run that.
 
 ## Leaders that are paused in turn
 
