@@ -275,6 +275,7 @@ Now 24 creates at most are between their request for a plan and their decision, 
 | A snapshot follows entries of half its size | 0.23 | 0.07 | The leader's cores in snapshots. A restart of all took 8.7 s in place of 2.8, but after other phases |
 
 These were made together, and the figures are from the profiles. With the looser rule, plans that are 96 requests behind are kept in 92% of the cases, and load the backbone with 5,592 Gbit/s in place of 5,581.
+The network of seed 9 is too small for its streams. Without defragmentation it refuses 274 with such plans and 279 with fresh ones, at 5,546 and 5,535 Gbit/s.
 Not measured by themselves: each plan after several failures updates the last sum of all detours, and the first assignment of uncovered arcs uses all cores.
 
 The idle phase used to begin with the last create, and so contained the first read of all streams and the receivers' records at 2 and 16 s: 1.19 cores, of which 0.36 were the history.
