@@ -89,9 +89,11 @@ type Engine struct {
 	transmit    func(PeerIndex) // allocated once
 	steppedAt   monotime.Time
 	// dueAt is the deadline of the next Step, or the end of the longest batch if that is later.
-	dueAt             monotime.Time
-	sentAt            monotime.Time
-	urgentDeadline    monotime.Time
+	dueAt          monotime.Time
+	sentAt         monotime.Time
+	urgentDeadline monotime.Time
+	// failedFeedAt is when a detour or graft last proved to deliver nothing, although its parent was ahead.
+	failedFeedAt      monotime.Time
 	silenceCheckAt    monotime.Time
 	poolTrimmedAt     monotime.Time
 	subscribeSerial   uint64

@@ -132,6 +132,7 @@ func (s *Stream) checkGraft(now monotime.Time) {
 	case graft.successor != nil && successor != nil && s.isLive(now) && s.isSynchronized(successor, graft.reversionSequence):
 		s.cancelGraft(now)
 	case s.hasGraftFailed(now):
+		s.engine.failedFeedAt = now
 		s.engine.getOrAddSearch(s.number).RecordFailure(now, upstream.peer)
 		s.replaceGraft(now)
 	case upstream.peer.health == link.Down || s.findLane(upstream.peer.getLinkKey()) != upstream.peer ||

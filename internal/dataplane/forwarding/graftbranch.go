@@ -64,6 +64,12 @@ func (e *Engine) admitGraft(now monotime.Time, child *peer, request wire.Graft) 
 	if request.From.Sequence > maxSequence || !child.mayGetGraft(stream) || !child.canCarryGraft() {
 		return nil
 	}
+	if stream != nil {
+		stream.checkGraft(now) // The child may have noticed its failure first.
+	}
+	if e.suspectsItself(now) && (stream == nil || !stream.isFed(now)) {
+		return nil
+	}
 	if stream != nil && (stream.isFed(now) || (stream.graft.isPending(now) && stream.graft.distance < request.Distance)) {
 		if (stream.graft != nil && stream.graft.upstream.peer == child) || request.Generation < stream.getGrant().MinGeneration {
 			return nil
@@ -116,7 +122,8 @@ func (s *Stream) checkGraftBranches(now monotime.Time) monotime.Time {
 		return monotime.Never
 	}
 	// The detour that has fed the node may have ended, and a standby feed is not repaired.
-	if s.source == nil && s.graft == nil && !slices.ContainsFunc(s.upstreams, func(u *upstream) bool { return u.isReliedOn }) {
+	hasFeed := s.source != nil || s.graft != nil || slices.ContainsFunc(s.upstreams, func(u *upstream) bool { return u.isReliedOn })
+	if !hasFeed || (!s.isFed(now) && s.engine.suspectsItself(now)) {
 		s.endGraftBranches(now)
 	}
 	for _, branch := range slices.Clone(s.branches) {

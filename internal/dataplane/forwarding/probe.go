@@ -95,6 +95,12 @@ func (s *Stream) awaitsAnswer() bool {
 	return monitor != nil && monitor.HasAsked() && s.getSilenceStart() <= s.starvation.since
 }
 
+// hasDetourFailed reports whether a detour that was ahead has brought neither a packet nor a notice.
+func (r *route) hasDetourFailed(now monotime.Time) bool {
+	return r.starvedAt != 0 && now.Sub(r.starvedAt) >= restoration.AttemptTime && r.backup.state.IsServed() &&
+		max(r.backup.upstream.advancedAt, r.backup.upstream.noticeAt) < r.starvedAt
+}
+
 // isBypassingSilentParent reports whether the detour delivers, and the primary parent has long sent nothing over a link that is up.
 func (r *route) isBypassingSilentParent() bool {
 	primary := r.primary.upstream

@@ -59,14 +59,15 @@ func (s *Stream) startSearch(now monotime.Time) {
 		hopLimit = restoration.FirstHopLimit
 	}
 	s.starvation.hasSearched = true
-	s.engine.sendQuery(now, nil, wire.Query{
+	s.engine.sendQuery(now, wire.Query{
 		Position: s.getPosition(), Generation: s.getNewestGeneration(), HopLimit: hopLimit,
 		MaxAge: s.starvation.monitor.GetQueryInterval(now) / 2,
 	})
 }
 
-// sendQuery asks every relay but asker, and the planned parents. A gateway thus asks only those.
-func (e *Engine) sendQuery(now monotime.Time, asker *peer, query wire.Query) {
+// sendQuery asks every relay, and the planned parents. A gateway thus asks only those. The first asker
+// is included, because the query also stands for later ones, whose only path with room may lead through it.
+func (e *Engine) sendQuery(now monotime.Time, query wire.Query) {
 	number := query.Position.Stream
 	if !e.getOrAddSearch(number).ClaimQuery(now, query) {
 		return
@@ -77,7 +78,7 @@ func (e *Engine) sendQuery(now monotime.Time, asker *peer, query wire.Query) {
 			continue
 		}
 		peer := first.lanes.selectLane(number)
-		if peer != asker && peer.canCarryGraft() && (peer.entry.AllowsGrafts || stream.hasPlannedParent(peer)) {
+		if peer.canCarryGraft() && (peer.entry.AllowsGrafts || stream.hasPlannedParent(peer)) {
 			e.counters.QueryCount++
 			peer.control.enqueue(now, frame)
 		}
@@ -111,7 +112,7 @@ func (e *Engine) receiveQuery(now monotime.Time, peer *peer, query wire.Query) {
 	case len(e.searches) < maxSearchCount || e.searches[number] != nil:
 		e.getOrAddSearch(number).AddAsker(now, peer, query)
 		query.HopLimit = min(query.HopLimit, restoration.MaxHopLimit) - 1
-		e.sendQuery(now, peer, query)
+		e.sendQuery(now, query)
 		e.passOffers(now, number)
 	}
 }
@@ -129,7 +130,17 @@ func (e *Engine) receiveOffer(now monotime.Time, peer *peer, offer wire.Offer) {
 	}
 }
 
+// suspectsItself reports whether a new feed has just delivered nothing, and neither has any other. The node may then
+// be the one that loses packets, and must not attract the grafts of others.
+func (e *Engine) suspectsItself(now monotime.Time) bool {
+	hasPackets := func(s *Stream) bool { return s.getPacketTime() > e.failedFeedAt.Add(-restoration.AttemptTime) }
+	return e.failedFeedAt != 0 && now.Sub(e.failedFeedAt) < restoration.AvoidanceTime && !slices.ContainsFunc(e.timers, hasPackets)
+}
+
 func (e *Engine) passOffers(now monotime.Time, number uint32) {
+	if e.suspectsItself(now) {
+		return
+	}
 	hasRoom := func(asker *peer, grant wire.Grant) bool { return asker.canCarryGraft() && asker.hasRoom(number, grant) }
 	for _, answer := range e.searches[number].TakeAnswers(now, hasRoom) {
 		answer.Neighbor.control.enqueue(now, answer.Offer.Append(e.sendBuffer[:0]))

@@ -131,6 +131,9 @@ func (s *Stream) updateStarvation(now monotime.Time) monotime.Time {
 
 // ask leaves the first query to the detour, which has reserved capacity.
 func (s *Stream) ask(now monotime.Time, queryNumber int) {
+	if slices.ContainsFunc(s.routes, func(r *route) bool { return r.hasDetourFailed(now) }) {
+		s.engine.failedFeedAt = now
+	}
 	hasProbed := s.probeDetours(now)
 	if (queryNumber > 1 || !hasProbed) && s.needsOwnFeed() && !s.graft.isPending(now) {
 		s.startSearch(now)

@@ -15,8 +15,8 @@ const (
 	MaxHopLimit = 8
 	// searchLifetime is how long a query waits for an offer, and an offer for a graft.
 	searchLifetime = AttemptTime
-	// avoidanceTime is how long a node ignores the offers of a neighbour whose graft has delivered nothing.
-	avoidanceTime = 2 * time.Second
+	// AvoidanceTime is how long a node ignores the offers of a neighbour whose graft has delivered nothing.
+	AvoidanceTime = 2 * time.Second
 )
 
 // Need selects the offers that a node can use.
@@ -58,7 +58,7 @@ type Search[Neighbor comparable] struct {
 
 // IsExpired reports whether the search holds nothing that still counts.
 func (s *Search[Neighbor]) IsExpired(now monotime.Time) bool {
-	return now.Sub(s.usedAt) > avoidanceTime
+	return now.Sub(s.usedAt) > AvoidanceTime
 }
 
 // ClaimQuery reports whether the node must send query, or whether a recent one replaces it.
@@ -82,7 +82,7 @@ func (s *Search[Neighbor]) AddAsker(now monotime.Time, neighbor Neighbor, query 
 // AddOffer replaces the neighbour's earlier offer.
 func (s *Search[Neighbor]) AddOffer(now monotime.Time, neighbor Neighbor, offer wire.Offer) {
 	s.RemoveOffer(neighbor)
-	s.failures = slices.DeleteFunc(s.failures, func(c Candidate[Neighbor]) bool { return now.Sub(c.receivedAt) > avoidanceTime })
+	s.failures = slices.DeleteFunc(s.failures, func(c Candidate[Neighbor]) bool { return now.Sub(c.receivedAt) > AvoidanceTime })
 	if !slices.ContainsFunc(s.failures, func(c Candidate[Neighbor]) bool { return c.Neighbor == neighbor }) {
 		s.offers = append(s.offers, Candidate[Neighbor]{neighbor, offer, now})
 	}
@@ -102,9 +102,6 @@ func (s *Search[Neighbor]) RecordFailure(now monotime.Time, neighbor Neighbor) {
 
 // TakeAnswers returns an offer for each asker that has had none as short, and for which hasRoom holds.
 func (s *Search[Neighbor]) TakeAnswers(now monotime.Time, hasRoom func(Neighbor, wire.Grant) bool) (answers []Candidate[Neighbor]) {
-	if len(s.failures) > 1 {
-		return nil // The fault is probably the node's own.
-	}
 	for index := range s.askers {
 		waiting := &s.askers[index]
 		best, isFound := s.findShortest(waiting.minOfferTime, waiting.Need)
