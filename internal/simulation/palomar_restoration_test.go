@@ -107,7 +107,7 @@ func sweepRestorations(t *testing.T, listCases func(*topology.Graph) [][]topolog
 	}
 }
 
-// measureRestoration kills relays for a little over 1 s.
+// measureRestoration kills relays, and watches for 1.2 s, or from 600 ms on until every connected receiver has caught up.
 func measureRestoration(t *testing.T, network *Network, relays []topology.NodeIndex) (result restorationResult) {
 	var receivers []*receiver
 	for _, number := range slices.Sorted(maps.Keys(network.streams)) {
@@ -123,7 +123,14 @@ func measureRestoration(t *testing.T, network *Network, relays []topology.NodeIn
 	}
 	network.TakeTraffic()
 	gaps := make([]time.Duration, len(receivers))
-	for range (maxRestorationTime + 2*plan.DetectionTime) / (2 * Period) {
+	isWaiting := func(r *receiver) bool {
+		paths := survivingPaths{network.graph, r.stream.committed.Base().Plan, relays}
+		return r.playoutLatency == 0 && network.now.Sub(r.sentAt) > plan.MaxGap && paths.isConnected(r.site.index)
+	}
+	for elapsed := time.Duration(0); elapsed < maxRestorationTime+2*plan.DetectionTime; elapsed += 2 * Period {
+		if elapsed >= 2*plan.MaxGap && elapsed%plan.DetectionTime == 0 && !slices.ContainsFunc(receivers, isWaiting) {
+			break
+		}
 		network.Run(2 * Period)
 		for index, r := range receivers {
 			gaps[index] = max(gaps[index], network.now.Sub(r.deliveredAt))
