@@ -21,6 +21,8 @@ const (
 	graftRefreshInterval = plan.MaxGap
 	// graftTimeout ends a graft that is not refreshed, or over which not even a marker arrives.
 	graftTimeout = time.Second
+	// graftSilenceTimeout is shorter than restoration.AttemptTime, so the hop that fails notices it before its child gives up.
+	graftSilenceTimeout = 2 * restoration.NoticeTime
 )
 
 type graft struct {
@@ -131,12 +133,12 @@ func (s *Stream) checkGraft(now monotime.Time) {
 		s.cancelGraft(now)
 	case graft.successor != nil && successor != nil && s.isLive(now) && s.isSynchronized(successor, graft.reversionSequence):
 		s.cancelGraft(now)
+	case upstream.peer.health == link.Down || s.findLane(upstream.peer.getLinkKey()) != upstream.peer ||
+		now.Sub(max(upstream.receivedAt, graft.startedAt)) > graftTimeout:
+		s.replaceGraft(now)
 	case s.hasGraftFailed(now):
 		s.engine.failedFeedAt = now
 		s.engine.getOrAddSearch(s.number).RecordFailure(now, upstream.peer)
-		s.replaceGraft(now)
-	case upstream.peer.health == link.Down || s.findLane(upstream.peer.getLinkKey()) != upstream.peer ||
-		now.Sub(max(upstream.receivedAt, graft.startedAt)) > graftTimeout:
 		s.replaceGraft(now)
 	}
 }
@@ -156,7 +158,8 @@ func (s *Stream) hasGraftFailed(now monotime.Time) bool {
 	if first := max(s.findFirstNeeded(), s.log.Base()); first < s.log.Next() {
 		expectedAt = max(expectedAt, s.log.SeenAt(first))
 	}
-	return max(graft.upstream.advancedAt, graft.upstream.noticeAt) < graft.startedAt && !s.isIdle() && now.Sub(expectedAt) >= restoration.AttemptTime
+	isSilent := max(graft.upstream.advancedAt, graft.upstream.noticeAt) < graft.startedAt
+	return isSilent && !s.isIdle() && now.Sub(expectedAt) >= graft.upstream.peer.session.RoundTrip()+graftSilenceTimeout
 }
 
 // updateGraft follows the update of the routes. It repeats the request, and returns when to run again.
@@ -190,6 +193,15 @@ func (s *Stream) sendGraft(now monotime.Time) {
 	}
 	parent.control.enqueue(now, request.Append(s.engine.sendBuffer[:0]))
 	graft.retryAt = now.Add(parent.session.RoundTrip() + plan.RetryMargin)
+}
+
+// holdDetours follows a marker that has crossed a graft. That graft may depend on a detour of this node around upstream.
+func (s *Stream) holdDetours(now monotime.Time, upstream *upstream) {
+	for _, route := range s.routes {
+		if route.primary.upstream == upstream && route.isDetoured() && route.starvedAt == 0 {
+			route.starvedAt = now
+		}
+	}
 }
 
 // followPlannedMarker takes a marker with a generation, and reports whether that shows the plan to work up to this node.

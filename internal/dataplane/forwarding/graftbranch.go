@@ -3,6 +3,7 @@ package forwarding
 import (
 	"slices"
 
+	"github.com/palomar-broadcast/treecast/internal/dataplane/restoration"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -108,11 +109,15 @@ func (s *Stream) openGraftBranch(now monotime.Time, child *peer, request wire.Gr
 			opened.resumeFeed(now, wire.Subscribe{From: request.From})
 		}
 		opened.graft = graft
+		opened.sentNotice = restoration.Notice{}
 		opened.reconfigure()
 		opened.activate(now)
 	}
-	s.scheduleUpdate(now) // which claims the capacity, unless another shard has just taken it
-	opened.claimCapacity()
+	s.scheduleUpdate(now)
+	opened.claimCapacity() // If another shard has just taken it, that update ends the graft.
+	if s.epoch != 0 && s.isFed(now) {
+		opened.queueGraftMarker(now) // The nodes below must know of the graft before its first packet.
+	}
 	return opened
 }
 

@@ -32,6 +32,7 @@ func (s *Stream) receiveMarker(now monotime.Time, peer *peer, marker wire.Marker
 	}
 	s.followPause(now, marker)
 	if route == nil {
+		s.holdDetours(now, upstream)
 		s.forwardGraftMarker(now, marker.Serial, true)
 		return
 	}
@@ -92,17 +93,24 @@ func (r *route) forwardMarker(now monotime.Time, serial uint64, isLate bool) {
 
 // forwardGraftMarker queues a marker without a generation for each graft. One that has crossed a graft goes to the planned children too.
 func (s *Stream) forwardGraftMarker(now monotime.Time, serial uint64, hasCrossedGraft bool) {
-	if serial <= s.graftMarkerSerial {
+	if serial <= s.crossedMarkerSerial || (serial <= s.graftMarkerSerial && !hasCrossedGraft) {
 		return
 	}
-	s.graftMarkerSerial = serial
+	s.graftMarkerSerial = max(s.graftMarkerSerial, serial)
+	if hasCrossedGraft {
+		s.crossedMarkerSerial = serial
+	}
 	for _, branch := range s.branches {
 		if hasCrossedGraft || branch.graft.isActive {
-			branch.hasMarker, branch.hasGraftMarker = true, true
-			branch.markerSequence = 0
-			branch.activate(now)
+			branch.queueGraftMarker(now)
 		}
 	}
+}
+
+func (b *branch) queueGraftMarker(now monotime.Time) {
+	b.hasMarker, b.hasGraftMarker = true, true
+	b.markerSequence = 0
+	b.activate(now)
 }
 
 // getAcceptedEnd returns the sequence after the packets that the node has, including those in a source's shaper.
@@ -116,7 +124,7 @@ func (s *Stream) getAcceptedEnd() uint64 {
 // clearMarkers forgets the markers of an epoch that has ended.
 func (s *Stream) clearMarkers() {
 	s.pause.isPaused = false
-	s.pause.markerSerial, s.graftMarkerSerial = 0, 0
+	s.pause.markerSerial, s.graftMarkerSerial, s.crossedMarkerSerial = 0, 0, 0
 	for _, route := range s.routes {
 		route.markerSerial, route.isMarkerLate = 0, false
 		for index := range route.children {

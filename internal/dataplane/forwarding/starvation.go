@@ -25,8 +25,8 @@ type restorationState struct {
 	// grant came with the latest graft. It has only MinGeneration unless isGranted is set, because the table lacks the stream.
 	grant     wire.Grant
 	isGranted bool
-	// graftMarkerSerial is the newest marker that the node has passed to its grafts.
-	graftMarkerSerial uint64
+	// graftMarkerSerial is the newest marker that the node has passed to its grafts, and crossedMarkerSerial the newest from one.
+	graftMarkerSerial, crossedMarkerSerial uint64
 }
 
 // starvation is what a node knows of a stream's silence.
