@@ -77,6 +77,9 @@ func (e *Engine) admitGraft(now monotime.Time, child *peer, request wire.Graft) 
 		}
 		return stream.openGraftBranch(now, child, request)
 	}
+	if e.linkStateView != nil {
+		e.offerNextHop(now, number)
+	}
 	search := e.searches[number]
 	if search == nil {
 		return nil
