@@ -99,7 +99,6 @@ func sweepRestorations(t *testing.T, listCases func(*topology.Graph) [][]topolog
 			t.Parallel()
 			network := startWorkload(t, workload.PalomarTopology, workload.PalomarPeak, *palomarRateScale)
 			network.KillManager()
-			installLinkStateView(network)
 			results[index] = measureRestoration(t, network, cases[index])
 			if violations := network.Violations(); len(violations) > 0 {
 				t.Error(violations)

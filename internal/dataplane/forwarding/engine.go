@@ -79,11 +79,10 @@ type Engine struct {
 	// maxLatencyStreamCount is that of all shards, because the first one carries the others' streams on links with one lane.
 	maxLatencyStreamCount *atomic.Int64
 
-	shard         shardState
-	sessions      sessionTable
-	tableHandler  TableHandler
-	linkStateView LinkStateView
-	handleRouted  func(now monotime.Time, path, body []byte)
+	shard        shardState
+	sessions     sessionTable
+	tableHandler TableHandler
+	handleRouted func(now monotime.Time, path, body []byte)
 
 	transmitter Transmitter     // set during Step
 	schedule    func(PeerIndex) // allocated once

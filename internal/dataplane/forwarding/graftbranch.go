@@ -77,9 +77,6 @@ func (e *Engine) admitGraft(now monotime.Time, child *peer, request wire.Graft) 
 		}
 		return stream.openGraftBranch(now, child, request)
 	}
-	if e.linkStateView != nil {
-		e.offerNextHop(now, number)
-	}
 	search := e.searches[number]
 	if search == nil {
 		return nil

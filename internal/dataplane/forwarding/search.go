@@ -2,7 +2,6 @@ package forwarding
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -60,11 +59,6 @@ func (s *Stream) startSearch(now monotime.Time) {
 		hopLimit = restoration.FirstHopLimit
 	}
 	s.starvation.hasSearched = true
-	if s.engine.linkStateView != nil {
-		s.engine.offerNextHop(now, s.number)
-		s.takeOffer(now)
-		return
-	}
 	s.engine.sendQuery(now, wire.Query{
 		Position: s.getPosition(), Generation: s.getNewestGeneration(), HopLimit: hopLimit,
 		MaxAge: s.starvation.monitor.GetQueryInterval(now) / 2,
@@ -159,9 +153,6 @@ func (s *Stream) takeOffer(now monotime.Time) {
 		return
 	}
 	own := need{Position: s.getPosition(), Generation: s.getNewestGeneration(), DistanceLimit: restoration.MaxHopLimit}
-	if s.engine.linkStateView != nil {
-		own.DistanceLimit = math.MaxUint8 - 1
-	}
 	if parent, isFound := s.engine.getOrAddSearch(s.number).SelectParent(now, own); isFound {
 		s.startGraft(now, parent)
 	}
