@@ -42,6 +42,9 @@ The first version did not pass a query back to the neighbour that had sent it. B
 A blackhole makes offers like any relay, and is often on the shortest path. Avoiding it for each stream took two failed grafts of 250 ms each. A node now stops making offers
 when a new feed has failed and no stream at all has had a packet.
 
+A grant first named the oldest generation in the server's own table. A bypass omits the receivers that it does not help, so a relay that had only the bypass
+took them for removed, and one stayed dark on real processes. The managers now name the stream's oldest generation in each entry.
+
 A grant is not signed. A signature would add 64 bytes to each offer, a verification for each stream in the loop of a relay in the middle of a failover, and a key of the managers
 that tables do not have. Putting every stream's grant in every relay's table would break I18. So both ends read their own sealed tables, and the relays between them trust their neighbours.
 

@@ -67,6 +67,8 @@ type Stream struct {
 	HasMaxLatency bool `json:"has_max_latency,omitempty" cbor:"21,keyasint,omitempty"`
 	// BacklogAge is how long, beyond Burst, the logs keep a packet that a receiver still needs. It is zero below cluster version 4.
 	BacklogAge time.Duration `json:"backlog_age_ns,omitempty" cbor:"22,keyasint,omitempty"`
+	// OldestGeneration is the oldest one of the stream at any node. A node that has only older ones gets no graft. It is zero below cluster version 4.
+	OldestGeneration uint32 `json:"oldest_generation,omitempty" cbor:"25,keyasint,omitempty"`
 	// Routes has one element for each generation that includes this node, oldest first.
 	Routes []Route `json:"routes" cbor:"7,keyasint"`
 	// Input is set at the source and Output at each receiver, with or without URLs.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 )
@@ -135,6 +136,33 @@ func TestNoGraftWhereTheOperatorForbidsIt(t *testing.T) {
 		network.Run(2 * time.Second)
 		if traffic := network.TakeTraffic(); traffic.GraftCount > 0 || traffic.QueryCount == 0 {
 			t.Errorf("%s: %d grafts after %d queries, expected a search without a result", name, traffic.GraftCount, traffic.QueryCount)
+		}
+	}
+}
+
+// The nodes before the cuts have a generation that those behind them lack.
+func TestGraftNeedsAGenerationThatIsStillValid(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		oldestGeneration uint32
+		isRestored       bool
+	}{"bypass beside the base": {1, true}, "base replaced": {2, false}} {
+		network := startThreePaths(t, buildThreePaths(20), Options{Seed: 1}, 0)
+		network.KillManager()
+		for _, id := range []string{"in", "a1", "b1"} {
+			node, entry := network.getNode(id), network.State().BuildTable(id).Streams[0]
+			if entry.OldestGeneration != 1 {
+				t.Fatalf("OldestGeneration is %d at %s, expected 1", entry.OldestGeneration, id)
+			}
+			entry.OldestGeneration = test.oldestGeneration
+			entry.Routes[0].Generation = 2
+			node.engine.Apply(node.readClock(), &nodeapi.Update{Streams: []nodeapi.Stream{entry}})
+		}
+		setPlannedPathsCut(network, true)
+		network.Run(2 * time.Second)
+		receiver := network.getStream("p0").receivers["out"]
+		if isRestored := network.now.Sub(receiver.sentAt) < maxRestorationTime; isRestored != test.isRestored {
+			t.Errorf("%s: the receiver's latest message is %v old, expected isRestored=%v", name, network.now.Sub(receiver.sentAt), test.isRestored)
 		}
 	}
 }

@@ -122,6 +122,7 @@ func (s *State) buildTableEntry(stream *Stream, node topology.NodeIndex) nodeapi
 	}
 	if s.HasClusterVersion(nodeapi.ClusterVersion4) {
 		entry.BacklogAge = max(minBacklogAge, ConvertMsToDuration(stream.LatencyMs()))
+		entry.OldestGeneration = stream.Generations[0].Number
 	}
 	stream.fillSchedule(&entry)
 	for _, generation := range stream.listTableGenerations(s.graph) {

@@ -19,6 +19,7 @@ func (e *Engine) installContribution(now monotime.Time, owner nodeapi.Stream) {
 	entry := nodeapi.Stream{
 		Number: owner.Number | contributionBit, ID: owner.ID, Routes: owner.ContributionRoutes,
 		RateBps: owner.RateBps, Burst: owner.Burst, MTU: owner.MTU, Priority: owner.Priority, BacklogAge: owner.BacklogAge,
+		OldestGeneration: owner.OldestGeneration,
 	}
 	switch {
 	case len(entry.Routes) == 0:

@@ -171,7 +171,7 @@ func (e *Engine) installStream(now monotime.Time, entry nodeapi.Stream) {
 	}
 	stream := e.streams[entry.Number]
 	stream.isGranted = false
-	stream.grant = wire.Grant{MinGeneration: stream.grant.MinGeneration}
+	stream.grant = wire.Grant{}
 	stream.configure(now, entry)
 }
 

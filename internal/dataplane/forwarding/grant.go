@@ -14,14 +14,10 @@ import (
 
 // getGrant returns the terms on which the node may pass the stream on outside the plan.
 func (s *Stream) getGrant() wire.Grant {
-	grant := wire.Grant{
-		MinGeneration: s.grant.MinGeneration, RateBps: s.entry.RateBps, ReservedBps: s.computeReservedBps(),
+	return wire.Grant{
+		MinGeneration: max(s.entry.OldestGeneration, s.grant.MinGeneration), RateBps: s.entry.RateBps, ReservedBps: s.computeReservedBps(),
 		Priority: int32(s.entry.Priority), Burst: s.entry.Burst, BacklogAge: s.entry.BacklogAge, MTU: uint16(s.entry.MTU),
 	}
-	if len(s.routes) > 0 {
-		grant.MinGeneration = max(grant.MinGeneration, s.routes[0].entry.Generation)
-	}
-	return grant
 }
 
 // getNewestGeneration includes the generations of the nodes that this one feeds by grafts.

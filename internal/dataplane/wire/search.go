@@ -39,7 +39,7 @@ func ParseQuery(frame []byte) Query {
 
 // Grant is what a relay outside the plan needs to carry a stream. It comes from the table of the node that serves it.
 type Grant struct {
-	// MinGeneration is the oldest generation in that table. A node that has only older ones may have left the stream.
+	// MinGeneration is the stream's oldest generation, according to that table. A node that has only older ones may have left the stream.
 	MinGeneration        uint32
 	RateBps, ReservedBps int64
 	Priority             int32
