@@ -41,6 +41,8 @@ func (m *monitor) Collect(metrics chan<- prometheus.Metric) {
 	samples.writeGauge("node_installed_index", "Log index of the installed table.", float64(status.Installed.Index))
 	samples.writeGauge("node_detoured_streams", "Streams that bypass a link that is down.", float64(status.DetouredStreamCount))
 	samples.writeCounter("node_detours_total", "Detours started, on suspicion or on failure.", float64(status.Engine.DetourCount))
+	samples.writeCounter("node_restoration_queries_total", "Queries for a starved stream, sent or passed on to a neighbour.", float64(status.Engine.QueryCount))
+	samples.writeCounter("node_grafts_total", "Subscriptions outside a plan that were started to restore a stream.", float64(status.Engine.GraftCount))
 	samples.writeCounter("node_loop_iterations_total", "Iterations of the event loop.", float64(status.Loop.IterationCount))
 	samples.writeCounter("node_loop_busy_seconds_total", "Time in the busiest event loop. Its rate is the loop's utilization.", status.Loop.BusyTime.Seconds())
 	samples.writeCounter("node_overload_seconds_total", "Time in which the node lacked CPU time and served only guarantees.", status.Engine.OverloadTime.Seconds())
