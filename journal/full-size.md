@@ -91,7 +91,7 @@ Steal is that of the worst host over the run. A stall is a late loop or a late b
 
 ## Where the time goes
 
-The limit for the gap at the death is 42 ms, which the simulation gives for nodes that work in no time. The phases of the failover are in ms, at 50 / 90 / 100% of the
+The limit for the gap at the death is what the simulation gives for nodes that work in no time: 42 ms at `502d382`, and 34 ms at `1d20fcf`. The phases of the failover are in ms, at 50 / 90 / 100% of the
 receivers behind the dead relay. The nodes' time is in percent of a core at the highest demand: computing / sending / waiting for a core / idle.
 
 | Run | Detect | Subscribe | Replay | Relays | Gateways |
