@@ -76,3 +76,9 @@ Alternating runs on one machine. Each cell has the steal time in percent, and th
 
 Before a late relay's exception ended after 1 s, quiet runs of `cpu-loss` on other machines had 116, 253, 125 and 950 ms. That limit may have cost some of the gain; it was not measured alone.
 Earlier builds of these changes still collapsed in `peak` at 11% and at 20% to 26% steal time, and lost 12 to 40 million messages.
+
+## A reversion to a parent that is far behind
+
+One trace of `cpu-loss` showed a cause of the gaps after the shortage. A parent's confirmation waits in the same sockets as its packets. When it arrived, the detour was 500 ms ahead,
+and the node dropped it. Refusing a confirmation while the measured lead exceeds 300 ms left gaps of 1,151 and 1,744 ms, against 785 to 955 without, so it is not the only cause and was not kept.
+No stream was deferred in that run.
