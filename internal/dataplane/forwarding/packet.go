@@ -136,6 +136,7 @@ func (e *Engine) receiveFrame(now monotime.Time, peer *peer, frames []byte) ([]b
 func (e *Engine) receiveRestorationFrame(now monotime.Time, peer *peer, frameType wire.FrameType, frame []byte) {
 	number, _ := wire.FindFrameStream(frame)
 	switch stream := e.streams[number]; {
+	case wire.SelectLane(number, e.shard.count) != e.shard.index: // The peer has yet to follow a change of the link's lanes, and will retry.
 	case frameType == wire.FrameQuery:
 		e.receiveQuery(now, peer, wire.ParseQuery(frame))
 	case frameType == wire.FrameOffer:
