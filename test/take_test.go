@@ -157,7 +157,7 @@ links:
 	spec.Receivers = []string{"east"}
 	spec.Input = startTaggedEncoder(t, 'N')
 	srtAddress := harness.FindFreeUDPAddress(t)
-	spec.Outputs = map[string]api.URLList{"east": {"udp://" + socket.LocalAddr().String(), "srt://" + srtAddress + "?mode=listener"}}
+	spec.Outputs = map[string]api.URLList{"east": {"udp://" + socket.LocalAddr().String()}, "east-a": {"srt://" + srtAddress + "?mode=listener"}}
 	cluster.CreateStream("network", spec)
 	decoder.expectRuns(t, "output", "N")
 	srtDecoder := startTaggedDecoder(t, must.Get(srt.Dial("srt", srtAddress, srt.DefaultConfig())))
