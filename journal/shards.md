@@ -118,3 +118,18 @@ A real relay's interval is at most 0.5 ms, so the test's limit of 50 ms does not
 | 6 Mbit/s behind a deep bucket | 0 to 14 | 18 to 22 | 45 to 65 | 46 to 66 |
 
 Of 582 further schedules of ten kinds with shards, 579 passed. The other three are takes that also fail without shards.
+
+## The 99th percentile at 30 Gbit/s
+
+It was 22 to 24 ms, with a median of 9. Eight shards are 80 to 90% busy there, so a short stall becomes a lag of 16 ms. That holds the relay and its neighbours at batches of 8 ms for 2 s,
+and such batches save a busy shard little, because they exceed its cache. Two shards at 7.5 Gbit/s on a busy machine had that lag for 1 to 7% of the time, and never left the long batches.
+
+| On 32 cores, after [the cheaper send path](cold-memory.md) | Median, ms | 99th percentile, ms |
+| --- | --- | --- |
+| The default | 1.0, 6.2, 0.8 | 5.7, 14.5, 3.9 |
+| No long batches beside an overload; not kept, because it changes the response to a real one | 0.95, 0.90, 0.93 | 7.2, 4.0, 4.9 |
+| That, with 16 shards | 1.4 | 3.9 |
+
+The run with 14.5 ms also lost the most time to the hypervisor. Reading 256 KiB in an iteration instead of 1 MiB saved 5 to 8% with one shard in long batches, and nothing with two.
+
+A default that follows the load would save most of the 2 cores that eight shards waste at 8.1 Gbit/s. The count would then have to grow on air, which moves streams and their logs between engines. That is not built.
