@@ -20,7 +20,7 @@ no timer for each stream, and no query or detour when the network is merely late
 These went wrong first:
 
 - **A blocked window counted as lateness**, so that a node behind it did not ask. A blackhole requests repairs without end, which fills its window, and its
-  notices then held its whole subtree off: gaps of 0.3 to 1.5 s in 5 of 80 networks. Only an overload counts now.
+  notices then held its whole subtree off: gaps of up to 430 ms in 4 of 80 networks. Only an overload counts now.
 - **A standby feed counted as delivery.** One that trickled on a full link hid a dead primary parent for 1.5 s.
 - **The end of a pause came over a backup path that was 100 ms faster** than the primary, so each burst looked like a starvation. The frame and the pause's marker now carry their paths' delays.
 - **A higher position counted as ahead.** After a stall of the source, the first path to deliver then started detours. The node must now have had the packet for 50 ms.
@@ -48,3 +48,34 @@ took them for removed, and one stayed dark on real processes. The managers now n
 A grant is not signed. A signature would add 64 bytes to each offer, a verification for each stream in the loop of a relay in the middle of a failover, and a key of the managers
 that tables do not have. Putting every stream's grant in every relay's table would break I18. So both ends read their own sealed tables, and the relays between them trust their neighbours.
 
+## Search against a link-state view
+
+Commit e6726aa1 replaces the search by a view of all links and their loads, and 86475142 removes it. Both drive the same grafts. The view is an ideal one: it is at most 20 ms old,
+its flooding costs nothing, and every relay knows each stream's source and grant. A node grafts toward the source on the shortest path with room, up to the first relay that has the stream.
+Palomar's peak at a rate scale of 0.04, the same eight cases of each kind:
+
+| | Resumed | Gap: median, 90%, 99% | Grafts a case | Queries a case |
+| --- | --- | --- | --- | --- |
+| Pairs, search | 4,343 of 4,358 | 153, 238, 508 ms | 227 | 17,000 |
+| Pairs, view | 4,345 | 176, 285, 568 ms | 279 | |
+| Regions, search | 8,331 of 8,738 | 192, 340, 630 ms | 650 | 118,000 |
+| Regions, view | 8,333 | 234, 419, 655 ms | 935 | |
+
+The view restores no more, and needs more hops, because it cannot know which relay has the stream. It would also have to flood loads at all times, where the search costs nothing
+until a failure. The search's weakness is its queries: a source that is cut off makes each round cross the whole backbone, up to 360,000 frames in the first 1.2 s.
+They back off to two rounds a second. No neighbour can tell a dead source from a cut uplink, so no report ends them.
+
+The sweeps of all pairs and regions in docs/restoration.md ran at 2ff22915. The later fixes concern blackholes, reversions and bypasses.
+The view ran at e6726aa1, which has the first two.
+
+## Overload
+
+With 30 priority schedules, 100 overload schedules and 20 with random stalls, before and after the first version: 1,051 and 1,052 streams kept every promise under the priority schedules, and
+11,741 and 11,641 detours started. All passed.
+
+## What remains
+
+- In the two pairs that were traced, every receiver that stayed dark had no path with room. Planned detours filled about half of each link into the region, and grafts yield to them.
+- The hold-offs of 300 to 600 ms probably set the tail of the gaps. They apply where the top of a subtree finds no path.
+- In a few of 100 schedules with overlapping failures, a receiver falls behind although it has a path: behind a blackhole whose repair requests never end, or in the catch-up after an outage of seconds.
+- Several older tests flipped while this was built, because they depend on exact timing. `TestLinkTestAddsOneRoundTripBehindALongThinPolicer` loses a message at 11 of 40 start offsets without restoration.
