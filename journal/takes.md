@@ -66,7 +66,7 @@ Of 1,200 schedules with takes, 20 failed after the first fixes.
 Two faults are open. If a release reaches only the gateway that gets the owner from its partner, that partner has no feed to give until it has the table (seed 1469). It could subscribe for its child, but both streams
 would then be on its circuit. And a deleted taker's second source gateway can publish after the first one's end signal, which makes the taker cut in again (seed 558).
 
-A third is open and has no deterministic test. With its SRT output under the site's key, `TestTakenSiteIsMonitoredUnderItsTaker` lost the decoder at the second take in about a third of the runs, on a host with a load above 100.
+A third is open and has no deterministic test. With its SRT output under the site's key, the scenario of `TestSecondTakeKeepsTheSRTDecoderOfAPair` lost the decoder at the second take in about a third of the runs, on a host with a load above 100.
 In one log, the returned taker's lease had passed to the other gateway. A fixed rank for a returned lease broke the late extension of a taker, and in a run with it the owner's lease moved instead, perhaps because of the load.
 The test now has that output under a gateway's key.
 

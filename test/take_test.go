@@ -2,6 +2,7 @@ package test
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -16,6 +17,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/client"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/test/harness"
 )
@@ -144,7 +146,8 @@ func TestTakeAndReturnOnFullLinks(t *testing.T) {
 	expectRuns("PNPNP")
 }
 
-func TestTakenSiteIsMonitoredUnderItsTaker(t *testing.T) {
+// takePairTwice takes, releases and takes again a UDP output of a pair and an SRT output under srtKey. It returns the decoder's socket of the first.
+func takePairTwice(t *testing.T, srtKey string) (*harness.Cluster, *net.UDPConn, *taggedDecoder) {
 	cluster := harness.StartCluster(t, strings.Replace(pairTopology, "links:\n", `  - {id: west}
 links:
   - {a: west, b: r3, capacity_mbps: 100, delay_ms: 1}
@@ -157,7 +160,8 @@ links:
 	spec.Receivers = []string{"east"}
 	spec.Input = startTaggedEncoder(t, 'N')
 	srtAddress := harness.FindFreeUDPAddress(t)
-	spec.Outputs = map[string]api.URLList{"east": {"udp://" + socket.LocalAddr().String()}, "east-a": {"srt://" + srtAddress + "?mode=listener"}}
+	spec.Outputs = map[string]api.URLList{"east": {"udp://" + socket.LocalAddr().String()}}
+	spec.Outputs[srtKey] = append(spec.Outputs[srtKey], "srt://"+srtAddress+"?mode=listener")
 	cluster.CreateStream("network", spec)
 	decoder.expectRuns(t, "output", "N")
 	srtDecoder := startTaggedDecoder(t, must.Get(srt.Dial("srt", srtAddress, srt.DefaultConfig())))
@@ -168,6 +172,22 @@ links:
 	decoder.expectRuns(t, "output", "NGN")
 	cluster.RunCommand("stream", "take", "game", "--receivers", "east")
 	decoder.expectRuns(t, "output", "NGNG")
+	return cluster, socket, srtDecoder
+}
+
+func TestSecondTakeKeepsTheSRTDecoderOfAPair(t *testing.T) {
+	_, _, decoder := takePairTwice(t, "east")
+	decoder.mutex.Lock()
+	defer decoder.mutex.Unlock()
+	if decoder.runs == "NGN" {
+		knownbug.TolerateFailure(t, "takes", errors.New("the second take has disconnected the SRT decoder"))
+	} else if decoder.runs != "NGNG" || decoder.maxGap > history.MaxGap {
+		t.Errorf("the SRT output got the runs %.40q with a gap of %v, expected NGNG and at most %v", decoder.runs, decoder.maxGap, history.MaxGap)
+	}
+}
+
+func TestTakenSiteIsMonitoredUnderItsTaker(t *testing.T) {
+	cluster, socket, srtDecoder := takePairTwice(t, "east-a")
 	srtDecoder.expectRuns(t, "SRT output", "NGNG")
 	listAlarms := func() []api.Alarm {
 		return slices.DeleteFunc(must.Get(cluster.Client.ListAlarms(t.Context())), func(alarm api.Alarm) bool { return alarm.Target == "west" })
