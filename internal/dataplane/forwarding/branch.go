@@ -101,6 +101,7 @@ func (s *Stream) openBranch(now monotime.Time, peer *peer, from wire.PacketID, g
 func (b *branch) startAt(now monotime.Time, sequence uint64) {
 	s := b.stream
 	s.skipStoppedFeed(now, sequence)
+	s.trackLateStart(now, sequence)
 	s.fetchRange(now, b.peer, streamlog.Range{From: sequence, To: s.log.Next()})
 	b.cursor.MoveTo(sequence)
 	b.childNext = sequence

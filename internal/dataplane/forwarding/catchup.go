@@ -33,6 +33,22 @@ func (s *Stream) trackCatchUp(branch *branch, request wire.RepairRequest) {
 		s.repair.catchUp.end = min(s.repair.catchUp.end, request.From.Sequence)
 	} else if request.From.Sequence < s.log.Base() {
 		s.repair.catchUp = catchUp{end: max(s.repair.catchUp.end, s.log.Base()), purpose: request.Purpose}
+	} else if end := request.From.Sequence + uint64(request.Count); s.isLeftToChildren(request.From.Sequence) {
+		s.repair.catchUp = catchUp{end: max(s.repair.catchUp.end, end), purpose: request.Purpose}
+	}
+}
+
+// isLeftToChildren reports whether the packet is in a hole that no child has asked for yet.
+func (s *Stream) isLeftToChildren(sequence uint64) bool {
+	return slices.ContainsFunc(s.repair.holes, func(h hole) bool {
+		return h.dueAt == monotime.Never && h.bounds.From <= sequence && sequence < h.bounds.To
+	})
+}
+
+// trackLateStart must precede the fetch for a child that subscribes at sequence. A failover needs nothing from before a full cache.
+func (s *Stream) trackLateStart(now monotime.Time, sequence uint64) {
+	if base := s.log.Base(); sequence < base && base < s.log.Next() && now.Sub(s.log.SeenAt(base)) > plan.MaxGap {
+		s.repair.catchUp = catchUp{end: max(s.repair.catchUp.end, base), purpose: wire.RepairSharedCatchUp}
 	}
 }
 

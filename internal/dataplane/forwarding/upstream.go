@@ -109,6 +109,7 @@ func (s *Stream) followUpstream(now monotime.Time, peer *peer, id wire.PacketID)
 	s.skipStoppedFeed(now, id.Sequence)
 	if next := s.log.Next(); id.Sequence > next {
 		isAfterOutage := s.positionedAt == 0 || s.log.Base() == next || now.Sub(s.log.SeenAt(next-1)) >= plan.DetectionTime
+		isAfterLongOutage := s.positionedAt == 0 || (id.Sequence-next > smallHoleSize && now.Sub(s.positionedAt) > relayCacheTime)
 		s.log.ExtendTo(now, id.Sequence)
 		dueAt := now.Add(peer.session.ReorderWindow())
 		// The receivers usually got what a relay missed in an outage by another
@@ -117,7 +118,7 @@ func (s *Stream) followUpstream(now monotime.Time, peer *peer, id wire.PacketID)
 		if s.output == nil && ((id.Sequence-next > smallHoleSize && isAfterOutage) || s.hasOnlyStandbyFeeds()) {
 			dueAt = monotime.Never
 		}
-		if s.output != nil && s.positionedAt == 0 { // the gateway has been without any link
+		if s.output != nil && isAfterLongOutage {
 			s.repair.catchUp = catchUp{end: id.Sequence, purpose: wire.RepairCatchUp, startedAt: now}
 		}
 		firstNeeded := min(max(next, s.findChildrenPosition()), id.Sequence)

@@ -24,6 +24,8 @@ type Cursor struct {
 	deferredReadAt monotime.Time
 	// lastResent is the latest run of consecutive sequences that ReadResend has returned.
 	lastResent Range
+	// hasOvertaken is set if the latest resend went ahead of an older one. The two then take turns.
+	hasOvertaken bool
 }
 
 // MoveTo moves the cursor to sequence and drops its resends.
@@ -100,31 +102,41 @@ func (c *Cursor) Resend(sequence uint64) {
 }
 
 // ReadResend returns the oldest queued packet that log still has. It returns nil
-// if there is none, or if it is the turn of ReadNext. Deferred packets wait for the others, unless those are
-// late already. One leaves in each plan.DetectionTime regardless, so that a busy link cannot starve them.
+// if there is none, or if it is the turn of ReadNext.
 func (c *Cursor) ReadResend(now monotime.Time, log *Log) (sequence uint64, packet []byte) {
 	if c.resendRun >= maxResendRun && c.next < log.next {
 		return 0, nil
 	}
-	if len(c.deferred) > 0 {
-		first := max(c.resends.getMinimum(c.next), log.base)
-		if first >= log.next || now.Sub(log.SeenAt(first)) > plan.MaxGap || now.Sub(c.deferredReadAt) > plan.DetectionTime {
-			c.deferredReadAt = now
-			sequence, packet = c.deferred.takePacket(log)
-		}
+	if len(c.deferred) > 0 && c.isDeferredDue(now, log) {
+		c.deferredReadAt = now
+		sequence, packet = c.deferred.takePacket(log, !c.hasOvertaken)
 	}
 	if packet == nil {
-		sequence, packet = c.resends.takePacket(log)
+		sequence, packet = c.resends.takePacket(log, !c.hasOvertaken)
 	}
 	if packet == nil {
 		return 0, nil
 	}
+	c.hasOvertaken = sequence > c.FirstUnsent()
 	if sequence != c.lastResent.To {
 		c.lastResent.From = sequence
 	}
 	c.lastResent.To = sequence + 1
 	c.resendRun++
 	return sequence, packet
+}
+
+// isDeferredDue lets deferred packets wait for the others, unless the new ones are late already. So that a busy link cannot
+// starve them, one leaves in each interval. That may exceed the headroom of a slow stream, so it grows when new ones wait.
+func (c *Cursor) isDeferredDue(now monotime.Time, log *Log) bool {
+	if !c.HasBacklogSince(log, now) && len(c.resends) == 0 {
+		return true
+	}
+	interval := plan.DetectionTime
+	if c.HasBacklogSince(log, now.Add(-plan.MaxLateness)) {
+		interval = 2 * plan.MaxGap
+	}
+	return c.HasBacklogSince(log, now.Add(-plan.MaxGap)) || now.Sub(c.deferredReadAt) > interval
 }
 
 // ReadNext advances past the next packet of log and returns it, or nil at the end.

@@ -45,11 +45,11 @@ func (s *rangeSet) splitAt(sequence uint64) {
 }
 
 // takePacket removes sequences until log has the packet of one, and returns that packet or nil. It
-// takes them from the lowest on, except that a short range does not wait for a much longer first one.
-func (s *rangeSet) takePacket(log *Log) (sequence uint64, packet []byte) {
+// takes them from the lowest on, except that with mayOvertake a short range does not wait for a much longer first one.
+func (s *rangeSet) takePacket(log *Log, mayOvertake bool) (sequence uint64, packet []byte) {
 	for packet == nil && len(*s) > 0 {
 		index := 0
-		if first := (*s)[0]; first.To-first.From >= overtakingRatio {
+		if first := (*s)[0]; mayOvertake && first.To-first.From >= overtakingRatio {
 			index = max(0, slices.IndexFunc(*s, func(r Range) bool { return r.CanOvertake(first) }))
 		}
 		run := &(*s)[index]
