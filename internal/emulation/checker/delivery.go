@@ -69,6 +69,7 @@ func (c *checker) checkDeliveries() {
 					r.suspensions = append(r.suspensions, exempt.times...)
 				}
 			}
+			r.exemptCatchUps()
 			r.lossySwitchovers = listLossySwitchovers(failures, r.receptions)
 			r.checkReceiver()
 			r.measureConnectedGaps(gaps[subscription.Key])

@@ -62,6 +62,21 @@ func (r *receiverChecker) listTimesWithoutPath(interval history.Interval) (times
 	return times
 }
 
+// exemptCatchUps leaves only P5 for the times in which the receiver was still behind after the network had given it no path.
+func (r *receiverChecker) exemptCatchUps() {
+	var catchUps intervalSet
+	for _, reception := range r.receptions {
+		for _, delay := range reception.Delays {
+			before := history.Interval{Start: delay.Start - maxRestorationGap, End: delay.Start}
+			if r.exemptions.contains(delay.Start) && !r.suspensions.contains(delay.Start) && len(r.listTimesWithoutPath(before)) > 0 {
+				catchUps = append(catchUps, delay.Interval)
+			}
+		}
+	}
+	r.exemptions = append(r.exemptions, catchUps...)
+	r.exemptionsByReason = append(r.exemptionsByReason, exemption{"the receiver had a backlog from a time without a path", catchUps, true})
+}
+
 // isCutOff reports whether a gateway has no usable link.
 func (r *receiverChecker) isCutOff(current outage, gatewayID string) bool {
 	gateway, _ := r.healthyPaths.graph.FindNode(gatewayID)

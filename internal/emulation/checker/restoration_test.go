@@ -125,3 +125,27 @@ func TestLossOfEveryBackboneLinkOfARelayIsOneFailure(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyP5AppliesWhileAReceiverCatchesUp(t *testing.T) {
+	const outageTime, healedAt = 2 * time.Second, defectAt + 2*time.Second
+	for _, test := range []struct {
+		hasCaughtUp bool
+		gap         time.Duration
+		expected    string
+	}{
+		{false, 500 * ms, ""}, {false, 1100 * ms, "P5 not-restored"}, {true, 500 * ms, "P2 long-gap, P2 starved"},
+	} {
+		first, second := historytest.HoldMessages(defectAt, outageTime), historytest.HoldMessages(healedAt+5*time.Second, test.gap)
+		path := func(sentAt time.Duration, message []byte) []time.Duration {
+			if sentAt >= defectAt && !test.hasCaughtUp {
+				return []time.Duration{second(sentAt, message)[0] + outageTime}
+			}
+			return []time.Duration{max(first(sentAt, message)[0], second(sentAt, message)[0])}
+		}
+		faults := cutAt(defectAt, workload.Impairment{}, "r1:east", "r2:east", "r3:east")
+		for _, linkID := range []string{"r1:east", "r2:east", "r3:east"} {
+			faults = append(faults, historytest.NewFault(healedAt, workload.OpHeal, linkID))
+		}
+		requireViolations(t, CheckPromises(historytest.RecordHistory(t, path, faults...)), test.expected)
+	}
+}
