@@ -119,3 +119,5 @@ func (p *pathSample) isOutsidePlan(branch streamArc) bool {
 	_, isPlanned := findTrees(graph, generations, branch.arc)
 	return !isPlanned
 }
+
+func (p *pathSample) isArcUsable(arc topology.ArcIndex) bool { return p.isUsable[arc] }

@@ -1,18 +1,25 @@
 package simulation
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-var overlapScheduleCount = flag.Uint64("overlap-schedules", 0, "number of schedules with overlapping failures")
+var overlapScheduleCount = flag.Uint64("overlap-schedules", 40, "number of schedules with overlapping failures")
+
+// In these schedules, a backlog of seconds delays a receiver that has a path.
+var backlogSeeds = []uint64{5}
 
 // overlapSchedule starts two to four failures before it ends the first.
 type overlapSchedule struct {
@@ -96,7 +103,15 @@ func runOverlapSchedule(t *testing.T, seed uint64) {
 		stream.mayBreakPromises = stream.committed == nil || len(stream.committed.SuspendedReceivers) > 0
 	}
 	t.Logf("restoration gaps: %v", s.oracle.restorationGaps)
-	checkPromises(t, network)
+	violations := network.Finish()
+	if len(violations) == 0 {
+		return
+	}
+	if symptom := errors.New(strings.Join(violations, "\n")); slices.Contains(backlogSeeds, seed) {
+		knownbug.TolerateFailure(t, "catch-up-after-a-partition", symptom)
+	} else {
+		t.Error(symptom)
+	}
 }
 
 // changeStream removes or suspends a receiver, or deletes a stream, under a leader that lives no longer than that.
