@@ -21,7 +21,8 @@ func (c *checker) mergeRelayIsolations() {
 		for _, end := range first.Arcs {
 			isMember := func(failure history.Failure) bool {
 				isOwn := slices.ContainsFunc(failure.Arcs, func(arc workload.Arc) bool { return arc.From == end.From })
-				return isOwn && failure.Component == history.ComponentLink && failure.Cause.BlocksPackets() && onset.Contains(failure.Start)
+				isTogether := onset.Contains(failure.Start) || (first.Cause.DueAt != 0 && failure.Cause.DueAt == first.Cause.DueAt)
+				return isOwn && failure.Component == history.ComponentLink && failure.Cause.BlocksPackets() && isTogether
 			}
 			if !isIsolatedRelay(graph, end.From, failures, isMember) {
 				continue

@@ -106,6 +106,14 @@ func TestP5ExcusesOnlyAReceiverWithoutAPathThatFits(t *testing.T) {
 
 func TestLossOfEveryBackboneLinkOfARelayIsOneFailure(t *testing.T) {
 	const interrupted = "P3 long-gap, P3 starved"
+	cutSlowly := func(dueAt time.Duration) []history.Fault {
+		faults := cutAt(defectAt, workload.Impairment{}, "r1:r2", "r1:r3", "r1:east", "r1:studio")
+		for index := range faults {
+			faults[index].At += time.Duration(index) * 70 * ms
+			faults[index].DueAt = dueAt
+		}
+		return faults
+	}
 	for _, test := range []struct {
 		name     string
 		faults   []history.Fault
@@ -113,6 +121,8 @@ func TestLossOfEveryBackboneLinkOfARelayIsOneFailure(t *testing.T) {
 	}{
 		{"cut", cutAt(defectAt, workload.Impairment{}, "r1:r2", "r1:r3", "r1:east", "r1:studio"), interrupted},
 		{"small packets only", cutAt(defectAt, workload.Impairment{MTU: 300}, "r1:r2", "r1:r3", "r1:east", "r1:studio"), interrupted},
+		{"due together, and applied slowly", cutSlowly(defectAt), interrupted},
+		{"one after another", cutSlowly(0), ""},
 		{"a backbone link remains", cutAt(defectAt, workload.Impairment{}, "r1:r2", "r1:east", "r1:studio"), ""},
 		{"and another relay", slices.Concat(cutAt(defectAt, workload.Impairment{}, "r1:r2", "r1:r3", "r1:east"), killAt(defectAt, "r2")), ""},
 	} {

@@ -143,7 +143,9 @@ type Subscription struct {
 // Fault is one fault operation that was applied. Its target is a node, a link or a risk group.
 type Fault struct {
 	At time.Duration
-	Op workload.Op
+	// DueAt is the time that the workload gives, or zero. Faults that are due together are applied one by one.
+	DueAt time.Duration
+	Op    workload.Op
 	workload.Fault
 	// StreamCount is the number of streams that a kill, pause, slow, blackhole or cut found on its target.
 	StreamCount int

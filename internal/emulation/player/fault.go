@@ -58,7 +58,8 @@ func (p *player) playFaults(ctx context.Context) {
 			p.Logger.Error("a fault was not applied", "line", event.Line, "error", err)
 			p.updateHistory(func(h *history.History) { h.UnappliedFaults = append(h.UnappliedFaults, unapplied) })
 		}
-		for _, fault := range faults {
+		for index, fault := range faults {
+			faults[index].DueAt = p.startedAt + event.Offset()
 			isKilled[fault.Target] = fault.Op == workload.OpKill
 			p.Logger.Info(fault.Describe(fault.Op), "at", (fault.At - p.startedAt).Round(10*time.Millisecond))
 		}
