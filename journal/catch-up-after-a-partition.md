@@ -18,4 +18,27 @@ packets became late, and then the backlog went first. That packet now waits 600 
 
 - A link serves one stream's backlog from its oldest packet. Receivers that have got further wait for those behind them, in one simulation for 4.5 s. A cursor for each position would divide the same idle capacity.
 - Receivers behind a relay that forwards nothing keep requesting repairs, which the relay fetches and discards. Such repairs probably take the rate of a shared link in seed 5 of `TestOverlappingFailures`.
+- Such a relay still forwards markers, so a graft behind it stays although it carries no packet (seed 1). It holds idle capacity until the fault ends.
 - After an outage beyond the source's retention, a relay waits until each of its parents has reported the packets expired. One that has only a standby feed never does, which cost 4 s.
+
+## Real processes
+
+Twelve workloads on 18 relays and 20 sites with 30 streams, on four cores, one run each. This is the longest gap of a receiver that had a path, in ms.
+The build had the first three fixes, and starved a backlog entirely while new packets were late.
+
+| Workload | Managers dead | Alive |
+| --- | --- | --- |
+| A flapping core link, and a dead relay | 186 | 190 |
+| A relay's links pass only hellos | 228 | 203 |
+| A relay loses its backbone links | 291 | 262 |
+| Two adjacent relays | 212 | 272 |
+| A second relay after 0.2 s | 274 | 396 |
+| A second relay after 10 s | 303 | 144 |
+| A region of three relays | 319 | 5,534, with 1,012 messages lost just after a replan. Three other runs had 348 to 541 |
+| A region of five relays | 445 | 396 |
+| A site cut off for 5 s | 531 | 250 |
+| A partition for 5 s | 1,324, which breaks P5. Another run had 268 | 613. Another run had 3,818 |
+| Four relays in cascade | 593 | 4,839; no path had room for one receiver |
+| Restarts in batches of three | 2,631; no room for seven | 2,941; no room for four |
+
+No other run lost a message of a connected receiver.
