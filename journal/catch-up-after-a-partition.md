@@ -42,3 +42,6 @@ The build had the first three fixes, and starved a backlog entirely while new pa
 | Restarts in batches of three | 2,631; no room for seven | 2,941; no room for four |
 
 No other run lost a message of a connected receiver.
+
+The probable cause of that loss was a relay that had only a bypass generation, and refused a graft. With that fixed and the 600 ms interval, the region had
+325, 646 and 1,138 ms, and the partition 756 ms without managers and 1,447 ms with them. None lost a message, and the two above 1 s break P5.
