@@ -20,6 +20,8 @@ const minInputDelay = time.Second
 type siteSchedule struct {
 	// due includes booked. The other two sets are disjoint from it.
 	due, booked, suspended, preempted intervalSet
+	// lent is the time in which a take has the outputs, and is disjoint from due too.
+	lent intervalSet
 	// preemptions names the displacing streams, in order of time.
 	preemptions []incident
 }
@@ -72,7 +74,11 @@ func (b *streamBuilder) collectSchedules() map[string]*siteSchedule {
 				}
 				continue
 			}
-			for _, part := range newIntervalSet(due).subtract(collectTakeTime(v.Loans, node.Site, due)) {
+			lent := collectTakeTime(v.Loans, node.Site, due)
+			for _, part := range lent {
+				schedule.lent = schedule.lent.appendInterval(part)
+			}
+			for _, part := range newIntervalSet(due).subtract(lent) {
 				schedule.addDueTime(part, v)
 			}
 			if preempted.end > preempted.start {
@@ -139,7 +145,7 @@ func (b *streamBuilder) addSite(report *streamReport, id string, gatewayIDs []st
 	b.addIncidents(report, id, mergeIncidents(incidents, func(a, b uint64) uint64 { return max(a, b) }))
 
 	// The leader and the gateway see the start and the end of a stream at slightly different times.
-	unknown = unknown.clip(b.window).selectLong(time.Second)
+	unknown = unknown.subtract(site.lent).clip(b.window).selectLong(time.Second)
 	computeTotals := func(period interval) api.ReceiverHistory {
 		return api.ReceiverHistory{
 			OnAirSeconds: onAir.clip(period).countSeconds(), ErroredSeconds: errored.clip(period).countSeconds(),
