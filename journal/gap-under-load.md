@@ -39,6 +39,23 @@ The veto of a suspicion's detour stays. It needs a mean lag of 16 ms, which no q
 
 A second socket, on which subscriptions would wake a sleeping loop, was not built. With feeds a detour pulls over about three hops, so it would save about 3 ms.
 
+## The result
+
+[docs/performance.md](../docs/performance.md#failover-gap) has the runs. The one gap of 52 ms did not recur: on the next machine `full-rate` had 80 and 136 ms at the fault, where `c0872c7` had 82 to 85.
+The feeds' CPU time brings the host near the load at which they all stop, which is the probable reason for the spread. With 25 streams the gap is 36 to 41 ms.
+
+These runs alternated on the slow machine, with at most 0.4% steal time. The new build also has restoration and the savings of [cold-memory.md](cold-memory.md).
+
+| Case | `e7b4f00e`, ms | New, ms |
+| --- | --- | --- |
+| `peak` | 189, 218, 196 | 187, 164, 127 |
+| `full-rate` | 151, 173, 178, 147, 168 | 145, 238, 189, 132, 202 |
+| The same at the 99th percentile of the receivers | 120, 150, 152, 127, 138 | 118, 190, 131, 89, 149 |
+| `cpu-loss`, from 1 s after the shortage | 561, 3,283, 2,308 | 955, 785, 802 (with tracing) |
+| Its false failovers | 21, 76, 70 | 129, 111, 53 |
+
+`full-rate` gains nothing there, and its worst runs are worse. Nearly all its relays batch for 8 ms, and no feed flows.
+
 ## What stands in the way
 
 - **CPU time.** With 55 streams and equal traffic, `c0872c7` takes 17.8 cores and this build 21.5 to 22.9. The kernel's share is the same.

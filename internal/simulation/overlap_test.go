@@ -19,7 +19,7 @@ import (
 var overlapScheduleCount = flag.Uint64("overlap-schedules", 40, "number of schedules with overlapping failures")
 
 // In these schedules, the nodes behind a relay that forwards nothing keep a graft, or delay another receiver.
-var blackholeSeeds = []uint64{1, 5}
+var blackholeSymptomsBySeed = map[uint64]string{1: ": restoration without a feed: ", 5: ": below its rate: "}
 
 // overlapSchedule starts two to four failures before it ends the first.
 type overlapSchedule struct {
@@ -107,7 +107,9 @@ func runOverlapSchedule(t *testing.T, seed uint64) {
 	if len(violations) == 0 {
 		return
 	}
-	if symptom := errors.New(strings.Join(violations, "\n")); slices.Contains(blackholeSeeds, seed) {
+	knownSymptom, isKnown := blackholeSymptomsBySeed[seed]
+	isKnown = isKnown && !slices.ContainsFunc(violations, func(violation string) bool { return !strings.Contains(violation, knownSymptom) })
+	if symptom := errors.New(strings.Join(violations, "\n")); isKnown {
 		knownbug.TolerateFailure(t, "catch-up-after-a-partition", symptom)
 	} else {
 		t.Error(symptom)

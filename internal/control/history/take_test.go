@@ -1,6 +1,12 @@
 package history
 
-import "testing"
+import (
+	"strings"
+	"testing"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+)
 
 func TestOutageDuringATakeCountsForTheTakerAlone(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -28,5 +34,18 @@ func TestOutageDuringATakeCountsForTheTakerAlone(t *testing.T) {
 		if actual := f.formatReport(); actual != test.expected {
 			t.Errorf("%s: got %q, expected %q", name, actual, test.expected)
 		}
+	}
+}
+
+func TestGatewayOfAPairThatStopsDuringATakeLeavesTheOwnerAvailable(t *testing.T) {
+	f := newPairFixture(t)
+	f.stream.Loans = []takePeriod{{Site: "east", StartAt: f.getTime(30).UnixNano(), EndAt: f.getTime(60).UnixNano()}}
+	f.addVersion(1, f.stream)
+	for _, node := range []string{"east-a", "east-b"} {
+		f.addRecord(node, 30, 60, nodeapi.HistoryRecord{Kind: nodeapi.RecordReceiverIncident, Cause: api.CauseNoOutput})
+	}
+	f.addStall("east-a", 40, 50)
+	if actual, expected := f.formatReport(), "56 0 0,"; !strings.HasPrefix(actual, expected) {
+		t.Errorf("got %q, expected the prefix %q", actual, expected)
 	}
 }
