@@ -45,3 +45,8 @@ No other run lost a message of a connected receiver.
 
 The probable cause of that loss was a relay that had only a bypass generation, and refused a graft. With that fixed and the 600 ms interval, the region had
 325, 646 and 1,138 ms, and the partition 756 ms without managers and 1,447 ms with them. None lost a message, and the two above 1 s break P5.
+
+## Exemptions that were removed
+
+For a while the emulator's checker waived P3 during a catch-up and beside a blackhole, and gave a gateway that had been cut off one more second under P5.
+An independent review found them looser than the promises, so they are gone. The runs in this entry were judged with some of them and have not been repeated. The simulation's oracle still allows that second.

@@ -69,7 +69,6 @@ func (c *checker) checkDeliveries() {
 					r.suspensions = append(r.suspensions, exempt.times...)
 				}
 			}
-			r.exemptCatchUps()
 			r.lossySwitchovers = listLossySwitchovers(failures, r.receptions)
 			r.checkReceiver()
 			r.measureConnectedGaps(gaps[subscription.Key])

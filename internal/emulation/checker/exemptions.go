@@ -7,7 +7,6 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
-	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 )
 
 const (
@@ -134,8 +133,7 @@ func (c *checker) listUncoveredTimes(stream *history.Stream, failures []history.
 		}
 		for _, earlier := range failures[:index] {
 			between := history.Interval{Start: earlier.Start, End: failure.Start}
-			isBypassed := earlier.Cause.Op != workload.OpBlackhole // The managers only raise an alarm for that.
-			isReprotected := isCovered && isBypassed && between.Duration() >= reprotectionTime && c.timeline.HasQuorum(between)
+			isReprotected := isCovered && between.Duration() >= reprotectionTime && c.timeline.HasQuorum(between)
 			if earlier.ID != failure.ID && earlier.RecoveredAt >= failure.Start && !isReprotected {
 				overlap := history.Interval{Start: failure.Start, End: min(earlier.RecoveredAt, failure.RecoveredAt)}
 				overlapping = append(overlapping, overlap.Extend(transitTime, transitTime))

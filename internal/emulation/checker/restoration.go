@@ -12,12 +12,8 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-const (
-	// maxRestorationGap is the limit of P5.
-	maxRestorationGap = time.Second
-	// tableCheckTime is how long a gateway that was cut off may wait for a second neighbour to confirm its table (I11).
-	tableCheckTime = time.Second
-)
+// maxRestorationGap is the limit of P5.
+const maxRestorationGap = time.Second
 
 // checkRestorationGap verifies P5 on a gap that P3 does not cover.
 func (r *receiverChecker) checkRestorationGap(gap history.Interval) {
@@ -54,35 +50,8 @@ func (r *receiverChecker) listTimesWithoutPath(interval history.Interval) (times
 		if current.Overlaps(interval) && !r.hasRestorationPath(current, acceptAnyArc) {
 			times = append(times, current.Interval)
 		}
-		withTableCheck := current.Extend(0, tableCheckTime)
-		if withTableCheck.Overlaps(interval) && (r.isCutOff(current, r.stream.Spec.Source) || r.isCutOff(current, r.subscription.Site)) {
-			times = append(times, withTableCheck)
-		}
 	}
 	return times
-}
-
-// exemptCatchUps leaves only P5 for the times in which the receiver was still behind after the network had given it no path.
-func (r *receiverChecker) exemptCatchUps() {
-	var catchUps intervalSet
-	for _, reception := range r.receptions {
-		for _, delay := range reception.Delays {
-			before := history.Interval{Start: delay.Start - maxRestorationGap, End: delay.Start}
-			if r.exemptions.contains(delay.Start) && !r.suspensions.contains(delay.Start) && len(r.listTimesWithoutPath(before)) > 0 {
-				catchUps = append(catchUps, delay.Interval)
-			}
-		}
-	}
-	r.exemptions = append(r.exemptions, catchUps...)
-	r.exemptionsByReason = append(r.exemptionsByReason, exemption{"the receiver had a backlog from a time without a path", catchUps, true})
-}
-
-// isCutOff reports whether a gateway has no usable link.
-func (r *receiverChecker) isCutOff(current outage, gatewayID string) bool {
-	gateway, _ := r.healthyPaths.graph.FindNode(gatewayID)
-	return !slices.ContainsFunc(r.healthyPaths.graph.Neighbors(gateway), func(neighbor topology.Neighbor) bool {
-		return !current.isUnusable[neighbor.Arc.Link()]
-	})
 }
 
 // listShortages returns the times around the samples within interval in which the receiver had a path, but none with

@@ -69,8 +69,8 @@ func TestP5ExcusesOnlyAReceiverWithoutAPathThatFits(t *testing.T) {
 		{"a path with jitter", hold, addFaults(cutAt(defectAt, workload.Impairment{JitterMs: 5}, "r1:r2")...), "P5 not-restored", 0},
 		{"path that returns 0.9 s earlier", hold, cutUntil("r1:r2", defectAt+3100*ms), "", 0},
 		{"path that returns 1.1 s earlier", hold, cutUntil("r1:r2", defectAt+2900*ms), "P5 not-restored", 0},
-		{"gateway's only link that returns 1.9 s earlier", hold, cutOffUntil(defectAt + 2100*ms), "", 0},
-		{"gateway's only link that returns 2.1 s earlier", hold, cutOffUntil(defectAt + 1900*ms), "P5 not-restored", 0},
+		{"gateway's only link that returns 0.9 s earlier", hold, cutOffUntil(defectAt + 3100*ms), "", 0},
+		{"gateway's only link that returns 1.1 s earlier", hold, cutOffUntil(defectAt + 2900*ms), "P5 not-restored", 0},
 		{"link without standby feeds", stop, func(h *history.History) { h.Topology.Links[6].StandbyFeeds = new(false) }, "", 0},
 		{"guarantees that leave room", hold, setLoad(arcload.Load{PrimaryBps: room}), "P5 not-restored", 0},
 		{"guarantees that leave none", stop, setLoad(arcload.Load{PrimaryBps: room + 1}), "", 1},
@@ -133,29 +133,5 @@ func TestLossOfEveryBackboneLinkOfARelayIsOneFailure(t *testing.T) {
 			}
 			requireViolations(t, CheckPromises(h), test.expected)
 		})
-	}
-}
-
-func TestOnlyP5AppliesWhileAReceiverCatchesUp(t *testing.T) {
-	const outageTime, healedAt = 2 * time.Second, defectAt + 2*time.Second
-	for _, test := range []struct {
-		hasCaughtUp bool
-		gap         time.Duration
-		expected    string
-	}{
-		{false, 500 * ms, ""}, {false, 1100 * ms, "P5 not-restored"}, {true, 500 * ms, "P2 long-gap, P2 starved"},
-	} {
-		first, second := historytest.HoldMessages(defectAt, outageTime), historytest.HoldMessages(healedAt+5*time.Second, test.gap)
-		path := func(sentAt time.Duration, message []byte) []time.Duration {
-			if sentAt >= defectAt && !test.hasCaughtUp {
-				return []time.Duration{second(sentAt, message)[0] + outageTime}
-			}
-			return []time.Duration{max(first(sentAt, message)[0], second(sentAt, message)[0])}
-		}
-		faults := cutAt(defectAt, workload.Impairment{}, "r1:east", "r2:east", "r3:east")
-		for _, linkID := range []string{"r1:east", "r2:east", "r3:east"} {
-			faults = append(faults, historytest.NewFault(healedAt, workload.OpHeal, linkID))
-		}
-		requireViolations(t, CheckPromises(historytest.RecordHistory(t, path, faults...)), test.expected)
 	}
 }

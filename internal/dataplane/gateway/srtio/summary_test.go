@@ -17,11 +17,11 @@ func TestBothEndsListRoundTripRetransmissionsAndDrops(t *testing.T) {
 	path := f.startPath(pathConditions{oneWayDelay: 20 * time.Millisecond, isLost: func(datagram []byte, isFromListener bool) bool {
 		return originals.isLost(datagram, isFromListener) || unrecoverable.isLost(datagram, isFromListener)
 	}})
-	receiver := f.openInput("mode=listener&latency=2000")
+	receiver := f.openInput("mode=listener&latency=300")
 	if connections := driver.ListSRTConnections(receiver.Input); connections != nil {
 		t.Errorf("an input without a sender lists %+v", connections)
 	}
-	sender := f.waitForConnections(gatewaytest.OpenOutput(t, f.driver, "srt://"+path+"?mode=caller&latency=2000"), 1)
+	sender := f.waitForConnections(gatewaytest.OpenOutput(t, f.driver, "srt://"+path+"?mode=caller&latency=300"), 1)
 	sender.WriteMessages("first", "unrecoverable")
 	hasFigures := func(connection api.SRTConnection) bool {
 		return connection.Peer == path && connection.RoundTripMs >= 40 && connection.RoundTripMs < 90 && connection.RetransmissionCount > 0
