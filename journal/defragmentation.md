@@ -16,7 +16,7 @@ about five did not need it, and they were not the fastest.
 | Favor high rates in the random order | germany50 at 1.37: 0.67 to 1.50%, against 0.67 to 1.97%. Within the noise, so not kept |
 | Fewer trials on large graphs | A refusal at 300 relays took about 2 s of CPU; the slowest request of a 1,000-stream run now takes 0.8 s |
 
-Together they lower the backbone needed by 3 to 9% (docs/planning.md).
+Together they lower the backbone needed by 3 to 9% (docs/operating/planning.md).
 
 ## Large graphs
 

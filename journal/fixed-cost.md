@@ -122,7 +122,7 @@ the deferred copy into batches of one size, the cache misses of the send path, t
 
 ## The worse runs
 
-[docs/performance.md](../docs/performance.md#failover-gap) has the runs that alternated with `dbaeebd`. These are the others, on a host that withheld much of its CPU time.
+[docs/operating/performance.md](../docs/operating/performance.md#failover-gap) has the runs that alternated with `dbaeebd`. These are the others, on a host that withheld much of its CPU time.
 
 | Case | Steal time, percent | Longest gap, s | Reliable messages lost |
 | --- | --- | --- | --- |

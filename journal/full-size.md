@@ -20,7 +20,7 @@ A host that loses about 60% of its time for seconds still overloads its relays.
 ## Runs
 
 The hosts are virtual machines, Zen 5 unless stated, whose traffic goes through tunnels on their own cores. Their speed and the time that their hypervisors withhold change from minute
-to minute, so no two runs had the same conditions. [Performance](../docs/performance.md#full-size) has the command. The relay dies at 25 s of 38.
+to minute, so no two runs had the same conditions. [Performance](../docs/operating/performance.md#full-size) has the command. The relay dies at 25 s of 38.
 From runs b on, I left out the 2 to 14 hosts with the most steal in a short test beforehand, and from runs h on in the first run. That predicted little. Each build also saved its history after the run, for the traces below.
 
 | Runs | Build | Differences |
@@ -183,7 +183,7 @@ Repeated stalls also make links unstable, which is probably why the managers rep
 ## Simulation
 
 `TestBusiestRelayDiesAtFullRate` plays all streams on nodes that need no CPU time. Its stalls follow the gateways' loops in b5, the noisiest of four runs that I counted: 5.2 a second of 5 to 10 ms, 1.2 of up to 20 ms, 0.2 of up
-to 50 ms and 0.006 above. [Performance](../docs/performance.md#full-size) has the results. A first version ran for 4 s, and I stopped it at 63 GiB, because every late relay then kept 3.5 s of its logs.
+to 50 ms and 0.006 above. [Performance](../docs/operating/performance.md#full-size) has the results. A first version ran for 4 s, and I stopped it at 63 GiB, because every late relay then kept 3.5 s of its logs.
 
 ## What the emulator got wrong
 

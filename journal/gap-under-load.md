@@ -41,7 +41,7 @@ A second socket, on which subscriptions would wake a sleeping loop, was not buil
 
 ## The result
 
-[docs/performance.md](../docs/performance.md#failover-gap) has the runs. The one gap of 52 ms did not recur: on the next machine `full-rate` had 80 and 136 ms at the fault, where `c0872c7` had 82 to 85.
+[docs/operating/performance.md](../docs/operating/performance.md#failover-gap) has the runs. The one gap of 52 ms did not recur: on the next machine `full-rate` had 80 and 136 ms at the fault, where `c0872c7` had 82 to 85.
 The feeds' CPU time brings the host near the load at which they all stop, which is the probable reason for the spread. With 25 streams the gap is 36 to 41 ms.
 
 These runs alternated on the slow machine, with at most 0.4% steal time. The new build also has restoration and the savings of [cold-memory.md](cold-memory.md).

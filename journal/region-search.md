@@ -57,7 +57,7 @@ at 1.235 times its bound, so a seed with a still lower bound may refuse more tha
 
 ## Fresh seeds
 
-The final code ran once on three random seeds (docs/planning.md). All 15 cases meet the required
+The final code ran once on three random seeds (docs/operating/planning.md). All 15 cases meet the required
 multiple of their bound. The previous planner (1c98072) missed one: germany50, seed 9645, 1.06%.
 
 Refused demand in percent on generated topologies at 1.05 times the bound, as default / full method:

@@ -65,7 +65,7 @@ The view restores no more, and needs more hops, because it cannot know which rel
 until a failure. The search's weakness is its queries: a source that is cut off makes each round cross the whole backbone, up to 360,000 frames in the first 1.2 s.
 They back off to two rounds a second. No neighbour can tell a dead source from a cut uplink, so no report ends them.
 
-The sweeps of all pairs and regions in docs/restoration.md ran at 2ff22915. The later fixes concern blackholes, reversions and bypasses.
+The sweeps of all pairs and regions in docs/internals/restoration.md ran at 2ff22915. The later fixes concern blackholes, reversions and bypasses.
 The view ran at e6726aa1, which has the first two.
 
 ## Overload

@@ -1,6 +1,6 @@
 # The documented restore wrote to a directory that no manager used
 
-A tester of the operator's tools followed `docs/consensus.md` on the package's layout. `restore` exited with 0, and the managers started with their old state.
+A tester of the operator's tools followed `docs/internals/consensus.md` on the package's layout. `restore` exited with 0, and the managers started with their old state.
 
 **Cause.** The unit passes `--data-dir`, and the manual's command did not.
 

@@ -1,5 +1,5 @@
 /*
- * The witness protocol (I6), as docs/consensus.md describes it.
+ * The witness protocol (I6), as docs/internals/consensus.md describes it.
  *
  * Nodes 0 to 2 are replicas, and nodes 3 and 4 are relays. The witnesses change
  * once, from OLD_MEMBERS to NEW_MEMBERS. A round reaches its nodes one at a time,

@@ -39,14 +39,14 @@ func TestAlertRules(t *testing.T) {
 }
 
 func TestEachAlertHasRunbookAndTest(t *testing.T) {
-	runbooks, tests := readFile(t, "../docs/operations.md"), readFile(t, "prometheus/alerts_test.yml")
+	runbooks, tests := readFile(t, "../docs/operating/operations.md"), readFile(t, "prometheus/alerts_test.yml")
 	names := regexp.MustCompile(`Treecast\w+`).FindAll(readFile(t, "prometheus/alerts.yml"), -1)
 	if len(names) == 0 {
 		t.Fatal("alerts.yml has no alert")
 	}
 	for _, name := range names {
 		if !bytes.Contains(runbooks, append([]byte("### "), name...)) || !bytes.Contains(tests, name) {
-			t.Errorf("alert %s needs a heading in docs/operations.md and a case in alerts_test.yml", name)
+			t.Errorf("alert %s needs a heading in docs/operating/operations.md and a case in alerts_test.yml", name)
 		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 // readQuickStartScript returns the page's commands, with free ports and with a null sink in place of ffplay's window.
 func readQuickStartScript(t *testing.T) string {
 	t.Helper()
-	page, err := os.ReadFile("../docs/quick-start.md")
+	page, err := os.ReadFile("../docs/using/quick-start.md")
 	if err != nil {
 		t.Fatal(err)
 	}

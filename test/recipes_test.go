@@ -16,7 +16,7 @@ import (
 	"github.com/palomar-broadcast/treecast/test/harness"
 )
 
-// recipe runs the shell blocks of one section of docs/recipes.md on the page's network, with free ports.
+// recipe runs the shell blocks of one section of docs/using/recipes.md on the page's network, with free ports.
 type recipe struct {
 	*harness.Cluster
 	t         *testing.T
@@ -34,7 +34,7 @@ func listCodeBlocks(text, language string) (blocks []string) {
 }
 
 func startRecipe(t *testing.T, heading string) *recipe {
-	page := string(must.Get(os.ReadFile("../docs/recipes.md")))
+	page := string(must.Get(os.ReadFile("../docs/using/recipes.md")))
 	_, section, _ := strings.Cut(page, "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
 	r := &recipe{Cluster: harness.StartCluster(t, listCodeBlocks(page, "yaml")[0]), t: t, directory: t.TempDir(), addresses: map[string]string{}}

@@ -1,4 +1,4 @@
-// Command treecast-bench repeats the measurements of docs/performance.md.
+// Command treecast-bench repeats the measurements of docs/operating/performance.md.
 package main
 
 import (

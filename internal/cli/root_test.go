@@ -79,13 +79,13 @@ func TestEveryCommandHasExampleWithValidFlags(t *testing.T) {
 }
 
 func TestReferenceListsEveryCommand(t *testing.T) {
-	reference, err := os.ReadFile("../../docs/reference.md")
+	reference, err := os.ReadFile("../../docs/using/reference.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, cmd := range listCommands(newRootCommand())[1:] {
 		if name := strings.TrimPrefix(cmd.CommandPath(), "treecast "); !cmd.Hidden && !strings.Contains(string(reference), "`"+name) {
-			t.Errorf("docs/reference.md does not list %s", name)
+			t.Errorf("docs/using/reference.md does not list %s", name)
 		}
 	}
 }

@@ -10,7 +10,7 @@ import "testing"
 func ExpectFailure(t testing.TB, journalName string, symptom error) {
 	t.Helper()
 	if symptom == nil {
-		t.Errorf("the bug in journal/%s.md did not occur: remove this marker and the README's known issue", journalName)
+		t.Errorf("the bug in journal/%s.md did not occur: remove this marker and its row in docs/known-issues.md", journalName)
 	}
 	TolerateFailure(t, journalName, symptom)
 }

@@ -55,7 +55,7 @@ func TestMainJob(t *testing.T) {
 	network.WaitForRecovery()
 	t.Logf("on reversion: %+v", network.TakeExtremes())
 
-	// The latest commits are still on their way, so the neighbours' parts may not form a complete table (docs/tables.md).
+	// The latest commits are still on their way, so the neighbours' parts may not form a complete table (docs/internals/tables.md).
 	network.KillManager()
 	busiest := network.getNode(busiestID)
 	restartWithoutDisk(t, network, busiest, false)

@@ -5,7 +5,7 @@
 // candidate claims its term on a Quorum of witnesses before it requests votes,
 // and a leader saves each position there before it commits it. The two quorums
 // intersect, so a candidate whose log lacks a committed entry finds out.
-// docs/consensus.md describes the protocol and model/ checks it.
+// docs/internals/consensus.md describes the protocol and model/ checks it.
 package witness
 
 import (

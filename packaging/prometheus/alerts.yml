@@ -1,4 +1,4 @@
-# docs/operations.md has a runbook for each alert, under the alert's name.
+# docs/operating/operations.md has a runbook for each alert, under the alert's name.
 # Only the leader exports the cluster's gauges. max() removes its instance label, so
 # that an election does not reset an alert.
 groups:

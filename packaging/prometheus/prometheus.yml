@@ -1,4 +1,4 @@
-# A Prometheus configuration for the example network of docs/deployment.md.
+# A Prometheus configuration for the example network of docs/operating/deployment.md.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s

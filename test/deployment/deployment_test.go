@@ -1,4 +1,4 @@
-// Package deployment_test runs the commands of docs/deployment.md on hosts that are
+// Package deployment_test runs the commands of docs/operating/deployment.md on hosts that are
 // Linux namespaces, with no emulator.
 package deployment_test
 

@@ -89,14 +89,14 @@ func (n *network) runScript(script string) string {
 // readSection returns the shell blocks under a heading of the deployment page.
 func (n *network) readSection(heading string) string {
 	n.t.Helper()
-	_, section, _ := strings.Cut(string(must.Get(os.ReadFile(filepath.Join(n.checkout, "docs/deployment.md")))), "\n## "+heading+"\n")
+	_, section, _ := strings.Cut(string(must.Get(os.ReadFile(filepath.Join(n.checkout, "docs/operating/deployment.md")))), "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
 	var script strings.Builder
 	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(section, -1) {
 		script.WriteString(match[1])
 	}
 	if script.Len() == 0 {
-		n.t.Fatalf("docs/deployment.md has no shell block under %q", heading)
+		n.t.Fatalf("docs/operating/deployment.md has no shell block under %q", heading)
 	}
 	return script.String()
 }

@@ -1,4 +1,4 @@
-// Runtests runs the module's tests on all cores. docs/contributing.md describes it.
+// Runtests runs the module's tests on all cores. docs/internals/contributing.md describes it.
 //
 //	go tool runtests [-run REGEXP] [-timeout DURATION] [PACKAGE...]
 package main

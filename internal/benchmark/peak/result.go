@@ -9,7 +9,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/emulation/report"
 )
 
-// Result holds the figures of a run. docs/emulation.md defines those that come from the launcher's report.
+// Result holds the figures of a run. docs/operating/emulation.md defines those that come from the launcher's report.
 type Result struct {
 	Timeline             []report.Period `json:"timeline,omitempty"`
 	AdmittedCount        int             `json:"admitted_count"`

@@ -14,7 +14,7 @@ import (
 )
 
 // A stream is starved while its parents deliver nothing, although the source has announced no pause. Neither a packet
-// nor a stream's timer finds that: one check covers all streams, in a Step that runs anyway. See docs/restoration.md.
+// nor a stream's timer finds that: one check covers all streams, in a Step that runs anyway. See docs/internals/restoration.md.
 
 // restorationState is the part of a Stream that restoration uses.
 type restorationState struct {

@@ -16,7 +16,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// Report holds the figures of one run. docs/emulation.md defines each field.
+// Report holds the figures of one run. docs/operating/emulation.md defines each field.
 type Report struct {
 	RateScale       float64 `json:"rate_scale"`
 	DurationSeconds float64 `json:"duration_s"`

@@ -2,7 +2,7 @@
 // the requests, their answers and the injected faults, and imports nothing of the product.
 //
 // A message is forbidden, required or neither: a request takes effect at some instant before its
-// answer, and docs/guarantees.md lists the losses that a fault may cause.
+// answer, and docs/using/guarantees.md lists the losses that a fault may cause.
 package oracle
 
 import (
