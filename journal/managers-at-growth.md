@@ -120,7 +120,7 @@ The six cores were saturated in each phase but the idle one. While the relay was
 
 One run at full size, with the parsed URLs still in memory and late changes still withdrawn, had only the idle time of the busy machine. It admitted 49 streams a second, with one election, and
 did not sustain 100 a second afterwards: 847 of 1,501 creates failed, with four elections. Its idle leader took 1.6 cores.
-I could not tell the managers' faults from the lack of CPU time there. A later run with the whole machine, which [docs/using/api.md](../docs/using/api.md#performance) has, missed the targets. Its first election came a minute after the relay's death, and the term then rose from 2 to 18 with the managers overloaded: nodes confirmed no generation within 5 s, and witnesses timed out.
+I could not tell the managers' faults from the lack of CPU time there. A later run with the whole machine, which [docs/using/api.md](../docs/operating/manager-performance.md#admission) has, missed the targets. Its first election came a minute after the relay's death, and the term then rose from 2 to 18 with the managers overloaded: nodes confirmed no generation within 5 s, and witnesses timed out.
 
 ## The cost of a create
 
@@ -281,7 +281,7 @@ Not measured by themselves: each plan after several failures updates the last su
 The idle phase used to begin with the last create, and so contained the first read of all streams and the receivers' records at 2 and 16 s: 1.19 cores, of which 0.36 were the history.
 It now begins 20 s later. So its 0.37 cores are not all a gain of the product. The watches were about 0.2 of the difference.
 
-[docs/using/api.md](../docs/using/api.md#performance) has the results. What stands in the way now:
+[docs/using/api.md](../docs/operating/manager-performance.md#admission) has the results. What stands in the way now:
 
 - **Creates during a failure.** The bypasses fill a network that was sized for 4,000 streams, so the followers' plans no longer fit. The leader then took 2.7 cores for searches, bypasses and refusals of creates.
   0.74 of those release every draining stream on a copy of the state, once for each refusal, to see whether waiting would help. The more deletions wait, the longer that takes. One shared, incrementally drained ledger would end that loop.
