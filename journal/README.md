@@ -149,6 +149,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [The growth target on real processes](growth-processes.md)
 - [Independent check of the promises](independent-check.md)
 - [Faults that were seen and not confirmed](unconfirmed-faults.md)
+- [Measurements of earlier builds](earlier-measurements.md)
 - [Style review](style-review.md)
 
 ## Faults
@@ -359,7 +360,6 @@ Each entry has the symptom, the cause, and the fix or the reason why there is no
 - [A gateway with a backlog kept the lease of a new output](new-lease-stays-with-backlog.md)
 - [A drained gateway handed its output to a new partner that had no messages](new-partner-took-the-output-too-early.md)
 - [A pair that joined a stream during one gateway's outage was reported as down](pair-joins-during-an-outage.md)
-- [The repair queue dropped some packets, and repeated others](repair-queue-drops-and-repeats.md)
 - [A restarted gateway sent a booking ahead of its predecessor](restarted-gateway-overtakes-a-booking.md)
 - [A restarted gateway took a new stream's lease without its buffer](restarted-gateway-skips-a-new-streams-buffer.md)
 - [A restarted standby played with another latency than the holder](restarted-standby-has-other-latency.md)
@@ -481,6 +481,7 @@ Each entry has the symptom, the cause, and the fix or the reason why there is no
 - [Delivery is late on a host without spare CPU time](late-delivery-on-a-saturated-host.md)
 - [`link test` disturbs streams on a thin circuit (partly open)](link-test-on-thin-circuit.md)
 - [`max_latency_ms` omitted the time in the relays](max-latency-omits-hop-time.md)
+- [The repair queue dropped some packets, and repeated others](repair-queue-drops-and-repeats.md)
 - [A restarted gateway repeated the backlog of an unsent standby feed](restarted-gateway-repeats-unsent-feed.md)
 - [A short GCM tag overflowed its buffer](short-tag-overflow.md)
 - [A relay that mostly stops, on full and long links](slow-relay-on-full-long-links.md)
