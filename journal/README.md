@@ -146,6 +146,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 ## Measurements and checks
 
 - [Palomar's peak at full size](full-size.md)
+- [The report traces every long gap to one node](gap-origins.md)
 - [The growth target on real processes](growth-processes.md)
 - [Independent check of the promises](independent-check.md)
 - [Faults that were seen and not confirmed](unconfirmed-faults.md)

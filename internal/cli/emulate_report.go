@@ -44,6 +44,12 @@ func writeRunText(output io.Writer, result *report.Report) error {
 		writeSection(output, result.WorstGaps, []any{"AT", "WORST GAPS", "STREAM", "RECEIVER", "AFTER", "CAUSE"}, func(gap report.Gap) []any {
 			return []any{formatSeconds(gap.AtSeconds), fmt.Sprintf("%.1f ms", gap.DurationMs), gap.Stream, gap.Receiver, gap.Fault, gap.DescribeCause()}
 		}),
+		writeSection(output, result.LongGapOrigins, []any{"FROM", "UNTIL", "LONG GAPS", "CAUSE", "NODE", "STEAL", "LONGEST"}, func(origin report.GapOrigin) []any {
+			return []any{
+				formatSeconds(origin.StartSeconds), formatSeconds(origin.EndSeconds), origin.Count, origin.Cause, origin.NodeID,
+				fmt.Sprintf("%.0f%%", origin.MaxStealPercent), fmt.Sprintf("%.1f ms", origin.WorstGap.DurationMs),
+			}
+		}),
 		writeSection(output, result.Warnings, []any{"WARNINGS"}, func(warning string) []any { return []any{warning} }),
 		writeSection(output, result.Violations, []any{"AT", "PROMISE", "STREAM", "RECEIVER", "VIOLATION"}, func(violation checker.Violation) []any {
 			return []any{formatSeconds(violation.AtSeconds), violation.Promise, violation.Stream, violation.Receiver, violation.Message}

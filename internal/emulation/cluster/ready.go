@@ -30,7 +30,10 @@ func (c *Cluster) Measure(ctx context.Context) (history.Sample, history.Observat
 	if err != nil {
 		return sample, observations, err
 	}
-	for _, measurement := range measurements {
+	for hostIndex, measurement := range measurements {
+		for index := range measurement.Nodes {
+			measurement.Nodes[index].HostIndex = hostIndex
+		}
 		sample.Hosts, sample.Nodes = append(sample.Hosts, measurement.Host), append(sample.Nodes, measurement.Nodes...)
 		observations.Append(measurement.Observations)
 	}

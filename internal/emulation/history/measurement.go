@@ -31,6 +31,8 @@ type HostSample struct {
 // NodeSample holds the counters of one relay or gateway since its process started.
 type NodeSample struct {
 	ID string
+	// HostIndex is the index of the node's host in Sample.Hosts.
+	HostIndex int
 	// StartedAt identifies the process.
 	StartedAt, At time.Duration
 	CPUTime       time.Duration

@@ -1,7 +1,6 @@
 package report
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -31,22 +30,28 @@ func (b builder) explainGap(affected receiver, interval history.Interval) Gap {
 			gap.Detour = tracePath(plan.Backup, arc.To)
 		}
 	}
+	laterPlan := b.findPlans(b.findNextListingTime(interval.End))[affected.stream.Key]
+	if laterPath := tracePath(laterPlan.Primary, affected.Site); !slices.Equal(laterPath, gap.Path) {
+		gap.LaterPath = laterPath
+	}
 	// A stall near the source precedes its gap by up to the path's latency.
 	reach := interval.Extend(affected.minLatency, 0)
-	stalls := b.stalls.listStalls(reach, gap.Path, gap.Detour)
+	stalls := b.stalls.listStalls(reach, gap.Path, gap.Detour, gap.LaterPath)
 	longestStalls := selectLongestStalls(stalls)
-	stalledTime := min(measureCoverage(reach, stalls), interval.Duration())
-	gap.StalledMs = convertToMs(stalledTime)
-	gap.MostStalledNodeID = findMostStalledNode(stalls)
+	gap.StalledMs = convertToMs(min(measureCoverage(reach, stalls), interval.Duration()))
+	nodeID, nodeStalledTime := findMostStalledNode(reach, stalls)
+	gap.MostStalledNodeID = nodeID
+	gap.NodeStalledMs = convertToMs(min(nodeStalledTime, interval.Duration()))
+	isOverloaded := 2*nodeStalledTime >= interval.Duration()
 	for _, stall := range longestStalls {
 		gap.Stalls = append(gap.Stalls, Stall{stall.Node, b.ConvertToSeconds(stall.Start), convertToMs(stall.Duration()), stall.FromHost})
 	}
 	switch {
 	case 2*measureCoverage(reach, longestStalls) >= interval.Duration():
 		gap.Cause = CauseStall
-	case hasFailedPath:
+	case hasFailedPath && (interval.Duration() <= history.MaxGap || !isOverloaded):
 		gap.Cause = CauseFailure
-	case 2*stalledTime >= interval.Duration():
+	case isOverloaded:
 		gap.Cause = CauseOverload
 	case 2*affected.maxSpacing >= interval.Duration():
 		gap.Cause = CauseSpacing
@@ -54,27 +59,6 @@ func (b builder) explainGap(affected receiver, interval history.Interval) Gap {
 		gap.Cause = CauseUnknown
 	}
 	return gap
-}
-
-// countLongGaps counts the gaps above history.MaxGap by their cause. Beyond maxExplainedCount, one gap stands for several.
-func (b builder) countLongGaps() map[Cause]int {
-	// A run with saturated hosts can have millions, and each takes about 100 µs.
-	const maxExplainedCount = 100_000
-	var gaps []history.LocalMaxGap
-	for _, key := range slices.Sorted(maps.Keys(b.receivers)) {
-		isCounted := map[history.Interval]bool{}
-		for _, gap := range b.receivers[key].gaps {
-			if gap.Duration() > history.MaxGap && !isCounted[gap.Interval] {
-				isCounted[gap.Interval] = true
-				gaps = append(gaps, gap)
-			}
-		}
-	}
-	counts := map[Cause]int{}
-	for group := range slices.Chunk(gaps, 1+len(gaps)/maxExplainedCount) {
-		counts[b.explainGap(b.receivers[group[0].Subscription], group[0].Interval).Cause] += len(group)
-	}
-	return counts
 }
 
 // findMaxStall returns the longest stall of any node that overlaps window.

@@ -24,8 +24,9 @@ const (
 	// CauseStall means that the longest stalls on the receiver's paths, Gap.Stalls, cover at least half of the gap.
 	CauseStall Cause = "stall"
 	// CauseFailure means that a failure was in effect on the receiver's primary path.
+	// CauseOverload precedes it for a gap above history.MaxGap, which a failover does not explain.
 	CauseFailure Cause = "failure"
-	// CauseOverload means that it takes the shorter stalls too to cover half of the gap, as if a node lacks CPU time.
+	// CauseOverload means that the many short stalls of one node cover half of the gap, as if it lacks CPU time.
 	CauseOverload Cause = "overload"
 	// CauseSpacing means that the sender's own spacing is at least half of the gap.
 	CauseSpacing Cause = "spacing"
@@ -44,11 +45,14 @@ type Gap struct {
 	// Path is the primary path from the source. Detour leads from the source to the node behind a failure on that path.
 	Path   []string `json:"path"`
 	Detour []string `json:"detour,omitempty"`
+	// LaterPath is the primary path in the first listing after the gap, if it differs. It may have been in effect already.
+	LaterPath []string `json:"later_path,omitempty"`
 	// StalledMs is the time in which any node on those paths stalled, and Stalls holds the longest of these stalls.
 	StalledMs float64 `json:"stalled_ms"`
 	Stalls    []Stall `json:"stalls,omitempty"`
-	// MostStalledNodeID is the node on those paths whose event loop has the highest sum of stalls.
-	MostStalledNodeID string `json:"most_stalled_node,omitempty"`
+	// MostStalledNodeID is the node on those paths whose stalls cover the most of the gap, which is NodeStalledMs.
+	MostStalledNodeID string  `json:"most_stalled_node,omitempty"`
+	NodeStalledMs     float64 `json:"node_stalled_ms"`
 }
 
 // Stall is a time by which a node's event loop was late, or the transit of a bundle from the host FromHost to the node.
@@ -61,10 +65,14 @@ type Stall struct {
 
 // DescribePath returns the paths of the gap as text.
 func (g Gap) DescribePath() string {
-	if len(g.Detour) == 0 {
-		return strings.Join(g.Path, " > ")
+	text := strings.Join(g.Path, " > ")
+	if len(g.Detour) > 0 {
+		text += ", detour " + strings.Join(g.Detour, " > ")
 	}
-	return strings.Join(g.Path, " > ") + ", detour " + strings.Join(g.Detour, " > ")
+	if len(g.LaterPath) > 0 {
+		text += ", later " + strings.Join(g.LaterPath, " > ")
+	}
+	return text
 }
 
 // DescribeCause returns the cause of the gap and its stalls as text.
@@ -73,8 +81,8 @@ func (g Gap) DescribeCause() string {
 	if g.StalledMs > 0 {
 		parts = append(parts, fmt.Sprintf("stalls cover %.0f ms", g.StalledMs))
 	}
-	if g.Cause == CauseOverload && g.MostStalledNodeID != "" {
-		parts = append(parts, g.MostStalledNodeID+" stalled most")
+	if g.Cause == CauseOverload {
+		parts = append(parts, fmt.Sprintf("those of %s %.0f ms", g.MostStalledNodeID, g.NodeStalledMs))
 	}
 	for _, stall := range g.Stalls {
 		if stall.FromHost != "" {

@@ -45,6 +45,17 @@ func (b builder) findPlans(at time.Duration) map[uint32]api.Plan {
 	return plans
 }
 
+// findNextListingTime returns the end of the first listing from at on, or history.Never.
+func (b builder) findNextListingTime(at time.Duration) time.Duration {
+	next := history.Never
+	for _, snapshot := range b.Snapshots {
+		if snapshot.End >= at {
+			next = min(next, snapshot.End)
+		}
+	}
+	return next
+}
+
 // tracePath returns the nodes from the root of a tree to nodeID.
 func tracePath(parents map[string]string, nodeID string) []string {
 	var path []string

@@ -44,7 +44,8 @@ type Report struct {
 	NodeTime NodeTime `json:"node_time"`
 	Hosts    []Host   `json:"hosts"`
 	GapSummary
-	LongGapCounts map[Cause]int `json:"long_gap_counts"`
+	LongGapCounts  map[Cause]int `json:"long_gap_counts"`
+	LongGapOrigins []GapOrigin   `json:"long_gap_origins"`
 
 	Faults     []FaultEffect            `json:"faults"`
 	Timeline   []Period                 `json:"timeline"`
@@ -77,11 +78,12 @@ func BuildReport(h *history.History) *Report {
 		ProcessCount: len(h.Topology.Managers) + len(topology.ListNodes(h.Topology)),
 		Delivery:     b.summarizeDelivery(), Load: b.summarizeLoad(periods), Timeline: periods, Faults: b.listFaultEffects(),
 		GapSummary: b.summarizeGaps(history.Interval{End: history.Never}), NodeTime: b.measurePeakNodeTime(periods),
-		LongGapCounts: b.countLongGaps(), Hosts: b.listHosts(), ConnectedLostCount: verdict.ConnectedLostCount,
+		LongGapOrigins: b.traceLongGaps(), Hosts: b.listHosts(), ConnectedLostCount: verdict.ConnectedLostCount,
 		ReliableLostCount: verdict.ReliableLostCount, BestEffortLostCount: verdict.BestEffortLostCount, ExemptLostCount: verdict.ExemptLostCount,
 		ExemptLostCounts: verdict.ExemptLostCounts, DuplicateCount: verdict.DuplicateCount, ReorderedCount: verdict.ReorderedCount,
 		RedundancyShares: summarizeRedundancy(periods), Warnings: append([]string{}, h.Warnings...), Promises: verdict.Promises, Violations: verdict.Violations,
 	}
+	r.LongGapCounts = countGapsByCause(r.LongGapOrigins)
 	r.ShortOfCapacityCount = verdict.ShortOfCapacityCount
 	r.MaxConnectedGapMs = convertToMs(verdict.MaxConnectedGap)
 	for _, fault := range r.Faults {

@@ -2,6 +2,7 @@ package report
 
 import (
 	"cmp"
+	"maps"
 	"net/netip"
 	"slices"
 	"sort"
@@ -10,6 +11,9 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
+
+// minCountedTransit excludes the transits that also cover most of the time without gaps. See journal/gap-origins.md.
+const minCountedTransit = 25 * time.Millisecond
 
 // stallIndex finds the stalls on a path.
 type stallIndex struct {
@@ -86,19 +90,22 @@ func selectLongestStalls(stalls []*history.Stall) (longest []*history.Stall) {
 	return longest
 }
 
-// findMostStalledNode ignores the stalls of bundles. It returns "" if there are no others.
-func findMostStalledNode(stalls []*history.Stall) (nodeID string) {
-	sums := map[string]time.Duration{}
+// findMostStalledNode returns the node whose stalls cover the most of interval, or "" without stalls.
+// A bundle's transit of at least minCountedTransit counts for the node that it goes to.
+func findMostStalledNode(interval history.Interval, stalls []*history.Stall) (nodeID string, maxCovered time.Duration) {
+	stallsByNode := map[string][]*history.Stall{}
 	for _, stall := range stalls {
-		if stall.FromHost != "" {
-			continue
-		}
-		sums[stall.Node] += stall.Duration()
-		if sums[stall.Node] > sums[nodeID] {
-			nodeID = stall.Node
+		if stall.FromHost == "" || stall.Duration() >= minCountedTransit {
+			stallsByNode[stall.Node] = append(stallsByNode[stall.Node], stall)
 		}
 	}
-	return nodeID
+	for _, id := range slices.Sorted(maps.Keys(stallsByNode)) {
+		if covered := measureCoverage(interval, stallsByNode[id]); covered > maxCovered {
+			nodeID = id
+			maxCovered = covered
+		}
+	}
+	return nodeID, maxCovered
 }
 
 // measureCoverage returns the part of interval that lies in any of stalls, which all overlap it.
