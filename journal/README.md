@@ -3,6 +3,7 @@
 The journal records why Treecast is as it is: each problem, the options that were tried with their numbers, and what failed.
 An entry describes the code at the time of writing. The [manual](../docs/README.md) describes the present product, and
 [Known issues](../docs/known-issues.md) says which faults are still open.
+The testers and reviewers that the entries mention are language models that had not written the code under test.
 
 [Design decisions](#design-decisions) come first, then [measurements and checks](#measurements-and-checks), then [faults](#faults).
 
