@@ -184,7 +184,7 @@ Gbit/s for each core in `BenchmarkEndpoints`:
 | SRT listener, encrypted | 0.39 (0.38 to 0.45) | 0.47 (0.46 to 0.57) |
 | SRT caller, encrypted | 0.40 (0.39 to 0.42) | 0.51 (0.51 to 0.52) |
 
-On two cores of a busy machine, in alternating runs, `dbaeebd` had a UDP output of 0.81 to 0.94 and `9313eee6` one of 0.64 to 0.78. The inputs were 1.12 to 1.37 and 0.93 to 1.21.
+On two cores of a busy machine, in alternating runs, `dbaeebd` had a UDP output of 0.81 to 0.94 and `9313eee6` one of 0.61 to 0.78. The inputs were 1.12 to 1.37 and 0.93 to 1.21.
 So most of the difference from the table is the machine.
 
 The input's gateway also sends a standby feed. The SRT rows are from a machine that other work shared. The UDP row is of `dbaeebd`: on the shared machine, the output is now a quarter lower and the input an eighth.
