@@ -8,12 +8,14 @@
 datagram, and a peer that has missed it requests probes. Every release already ignores padding and compares those sizes.
 
 **Rejected.** A periodic probe does not work, because hellos do not report a probe's size. A periodic request for one costs several probes on a long link, and starts the timer of a suspicion
-each time. Padding a link that has streams would take it down although their packets pass, so such a link is still tested only up to their size.
+each time. Taking down a link whose streams pass would interrupt them.
 
 **Near an overload** a node sends no padding. I added that, and lengthened the period from 1 s, after the first version had failed [priority seed 45](lasting-overload-hurts-too-many-streams.md#the-outcome-is-chaotic).
 
 **Cost.** 3 kbit/s in each direction of an idle link, and less below 3 Mbit/s.
 
-**Tests.** `TestIdleLinkThatDropsFullSizeDatagramsGoesDown` and `TestFullSizeDatagramsTestOnlyALinkWithoutStreamPackets`.
+**Tests.** `TestIdleLinkThatDropsFullSizeDatagramsGoesDown` and `TestFullSizeDatagramsTestEachLinkAndCloseNoneWhoseStreamsPass`.
 
-**Open.** A link with streams in one direction is not tested in the other, and one with small packets not at full size. `TestLinkThatDropsFullSizeDatagramsAgainstItsStreamsGoesDown` is marked.
+**Links with streams** were at first not padded, so one with streams in one direction was not tested in the other. They are now padded on idle capacity. If only padding and probes are
+missed, the link is degraded, and the managers bypass it. The degrade first held for two padding periods. Loss of 50 to 80% can look the same, and its detours then outlasted the fault by 8 s.
+So the end now requests a probe four times a second, and the first that arrives ends the degrade.

@@ -1,4 +1,4 @@
-# `link test` disturbs streams on a thin circuit (partly open)
+# `link test` disturbs streams on a thin circuit
 
 **Found by** the simulation. Behind a policer of 0.6 Mbit/s, 3 of 12 tests broke a promise of a best-effort stream, and all delayed it by 190 to 340 ms.
 
@@ -16,8 +16,8 @@ crossed its repair caused a duplicate, which made the policer drop the next pack
 
 In 108 tests on policed circuits of 0.6 to 4 Mbit/s with delays of 2 and 5 ms, the longest added delay fell from 302 to 78 ms.
 
-**Open.** With a delay of 15 or 30 ms, a repair takes several round trips: up to 238 and 622 ms (before: 490 and 622). The simulation reports a violation in 5 of those 108 tests (before: 11).
-Fast repair on links with more packets made some of them worse. `TestLinkTestAddsOneRoundTripBehindALongThinPolicer` marks this.
+**What that left.** With a delay of 15 or 30 ms, a repair takes several round trips: up to 238 and 622 ms (before: 490 and 622). The simulation reports a violation in 5 of those 108 tests (before: 11).
+Fast repair on links with more packets made some of them worse.
 A nearly full thin circuit can be degraded for a moment.
 
 **A regression by the fast repair.** The simulation degraded a shaped 1 Mbit/s with three streams of 0.2 in 3 of 6 tests. A trial that ended with both loss and a queue
@@ -25,3 +25,18 @@ counted as a policer's, which turned fast repair on. It is now off while the lat
 The first guess, the markers before the first failed trial, explained only one delay of 98 ms. One delayed query now stops those.
 None of 432 tests on shaped and policed circuits with delays of 2 and 5 ms then degrades the link or has a violation. The longest added delay is 80 ms,
 except on that shaped circuit: 296 ms (without fast repair: 316). Test: `TestLinkTestDoesNotDegradeANearlyFullThinShaper`.
+
+## Detours during a test
+
+No repair can take less than a round trip, and a repair meets the same empty bucket. Short batches made it worse: [45 to 189 ms](shards.md) on three circuits.
+
+| Option | Result |
+| --- | --- |
+| Hold each stream packet until the policer must have its tokens again | Not built. It needs the rate that the test is looking for, and costs 37 ms a packet at 0.3 Mbit/s |
+| Send padding only right after a stream packet | Not built. It protects only one evenly paced stream |
+| The receiving end starts the precautionary detours with the first query, a second before any padding | Built. At most 14.4 ms in all 23 cases of the simulation, with and without shards. That is the detour's extra delay |
+
+With shards, two links were then still degraded for loss. Behind a policer, a lost packet started the MTU probes, which kept the policer dropping for 8 s, so announced loss now starts none.
+On a nearly full shaper, the queries alone overflowed the queue during a pause, so the whole pause now announces loss.
+
+Fast repair stays for streams that have no detour.

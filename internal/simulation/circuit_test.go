@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 // startWithCircuit returns a network in which the stream "video" crosses circuit, the link a1:a2, on its primary path.
@@ -85,9 +83,6 @@ func TestLinkTestMeasuresACircuitAndDisturbsNoStream(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if *hasShards && (name == "deep bucket" || strings.HasPrefix(name, "thin")) {
-				t.Skip("the latency limit holds only for batches of 2 ms, with any shard count: see journal/shards.md")
-			}
 			test.circuit.CapacityMbps = 20
 			network := startWithCircuit(t, test.circuit, api.StreamSpec{RateMbps: test.rateMbps, Mode: api.ModeBestEffort})
 			network.arcs[0].SetConditions(test.conditions)
@@ -129,6 +124,7 @@ func measureThinPolicerTest(t *testing.T, delayMs float64, startOffset time.Dura
 	usualLatency := network.TakeExtremes().Latency
 	runLinkTest(t, network)
 	addedLatency := network.TakeExtremes().Latency - usualLatency
+	t.Logf("the test added %v of latency", addedLatency)
 	checkPromises(t, network)
 	return addedLatency
 }
@@ -145,14 +141,12 @@ func TestLinkTestLosesNothingBehindAThinPolicer(t *testing.T) {
 
 func TestLinkTestAddsOneRoundTripBehindALongThinPolicer(t *testing.T) {
 	t.Parallel()
-	const maxAddedLatency, maxToleratedLatency = 70 * time.Millisecond, 300 * time.Millisecond
-	var symptom error
-	if addedLatency := measureThinPolicerTest(t, 30, 0); addedLatency > maxToleratedLatency {
-		t.Errorf("the test added %v of latency, and the open bug at most %v", addedLatency, maxToleratedLatency)
-	} else if addedLatency > maxAddedLatency {
-		symptom = fmt.Errorf("the test added %v of latency, expected at most %v", addedLatency, maxAddedLatency)
+	const maxAddedLatency = 70 * time.Millisecond
+	for index := range 6 {
+		if addedLatency := measureThinPolicerTest(t, 30, time.Duration(index)*14*time.Millisecond); addedLatency > maxAddedLatency {
+			t.Errorf("the test added %v of latency, expected at most %v", addedLatency, maxAddedLatency)
+		}
 	}
-	knownbug.ExpectFailure(t, "link-test-on-thin-circuit", symptom)
 }
 
 func TestLinkTestFindsAnOverloadedCircuitAndDeratingMovesItsStream(t *testing.T) {

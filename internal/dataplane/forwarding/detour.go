@@ -62,6 +62,8 @@ func (r *route) getRequest(now monotime.Time, hasDependents bool) protection.Req
 		return r.getStarvationRequest()
 	case parent.health == link.Suspected || r.primary.state == protection.Unanswered || r.stream.isCatchingUpInPair():
 		return protection.Suspicion
+	case parent.isTestedByPeer(now) && !r.backup.upstream.peer.lacksTimeForDetour(false):
+		return protection.Suspicion
 	case r.primary.state != protection.Delivering:
 		return protection.NoFeed
 	case r.state == protection.Normal && r.primary.upstream.isBehind && r.backup.isStandby() && r.backup.upstream.next > r.primary.upstream.next:

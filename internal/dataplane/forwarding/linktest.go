@@ -56,6 +56,30 @@ func startLinkTest(now monotime.Time, peer *peer, id string) *linkTest {
 	return test
 }
 
+// isTestedByPeer reports whether the peer may be filling the link beyond its real capacity. The circuit's queue or
+// policer then delays and drops the streams too, so they take their detours as a precaution.
+func (p *peer) isTestedByPeer(now monotime.Time) bool {
+	return p.testView.queriedAt != 0 && now.Sub(p.testView.queriedAt) < plan.MaxGap
+}
+
+// followMeterQuery starts those detours with a test's first query, which precedes any padding by the baseline.
+func (p *peer) followMeterQuery(queriedAt monotime.Time) {
+	if queriedAt == p.testView.queriedAt {
+		return
+	}
+	wasTested := p.isTestedByPeer(queriedAt)
+	p.testView.queriedAt = queriedAt
+	if wasTested {
+		return
+	}
+	// Scheduling an update reorders the heap.
+	for _, stream := range slices.Clone(p.engine.timers) {
+		if stream.findUpstream(p) != nil {
+			stream.scheduleUpdate(queriedAt)
+		}
+	}
+}
+
 // getTransportOverhead returns the size of an IP packet on the link beyond its frames.
 func (p *peer) getTransportOverhead() int {
 	return cmp.Or(p.session.UDPOverhead(), wire.UDPOverhead) + wire.HeaderSize + wire.TagSize

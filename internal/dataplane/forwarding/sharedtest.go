@@ -12,14 +12,16 @@ type sharedTest struct {
 	// receivedBytes is the sum of the lanes' LinkCounters.ReceivedBytes.
 	receivedBytes atomic.Uint64
 	// lossAnnouncedAt is the monotime.Time of the latest query with MayCauseLoss.
-	lossAnnouncedAt               atomic.Int64
+	lossAnnouncedAt atomic.Int64
+	// queriedAt is the monotime.Time of the latest query.
+	queriedAt                     atomic.Int64
 	isRecovering, needsFastRepair atomic.Bool
 }
 
 // sharedTestView is what one lane has last exchanged with a sharedTest.
 type sharedTestView struct {
 	receivedBytes                 uint64
-	lossAnnouncedAt               monotime.Time
+	lossAnnouncedAt, queriedAt    monotime.Time
 	isRecovering, needsFastRepair bool
 }
 
@@ -36,6 +38,7 @@ func (p *peer) exchangeTestState(shared *sharedTest) {
 	}
 	view.isRecovering = shared.isRecovering.Load()
 	view.needsFastRepair = shared.needsFastRepair.Load()
+	p.followMeterQuery(monotime.Time(shared.queriedAt.Load()))
 	if announcedAt := monotime.Time(shared.lossAnnouncedAt.Load()); announcedAt != view.lossAnnouncedAt {
 		view.lossAnnouncedAt = announcedAt
 		p.session.DiscountTestLoss(announcedAt)
@@ -64,9 +67,11 @@ func (p *peer) answerMeterQuery(now monotime.Time, query wire.MeterQuery) wire.M
 	receivedBytes := p.counters.ReceivedBytes
 	if shared := p.lanes.layout.shared; shared != nil {
 		receivedBytes += shared.test.receivedBytes.Load() - p.testView.receivedBytes
+		shared.test.queriedAt.Store(int64(now))
 		if query.MayCauseLoss {
 			shared.test.lossAnnouncedAt.Store(int64(now))
 		}
 	}
+	p.followMeterQuery(now)
 	return p.session.AnswerMeterQuery(now, query, receivedBytes)
 }

@@ -25,7 +25,7 @@ const (
 	lossyTime  = time.Minute
 
 	minProbeInterval = 16 * time.Millisecond
-	// A link without stream packets is padded once in paddingPeriodFactor probe intervals:
+	// A link is padded once in paddingPeriodFactor probe intervals:
 	// about every 4 s, and with at most a thousandth of its capacity.
 	paddingPeriodFactor = 256
 )
@@ -40,6 +40,8 @@ type helloTimers struct {
 	isLate                           bool
 	probeInterval                    time.Duration
 	packetSentAt, packetReceivedAt   monotime.Time
+	// lossSeenAt is when the latest loss in either direction showed.
+	lossSeenAt monotime.Time
 	// interval and isIdle are what the latest hello has advertised.
 	interval           time.Duration
 	isIdle, isPeerIdle bool
@@ -138,10 +140,16 @@ func (s *Session) sendProbe(now monotime.Time) {
 	s.sendHello(now, true)
 }
 
-// isPaddingDue is false for a link whose stream packets pass. A node with the longest batches, which is near an overload, adds no traffic (I14).
+// isPaddingDue treats padding on a link with streams like a standby feed, which needs idle capacity and idle CPU time.
+// A node with the longest batches, which is near an overload, adds no traffic to any link (I14).
 func (s *Session) isPaddingDue(now monotime.Time) bool {
-	idleTime := now.Sub(max(s.packetSentAt, s.packetReceivedAt, s.probeSentAt))
-	return idleTime >= paddingPeriodFactor*s.probeInterval && s.health != Down && s.minInterval < HelloInterval
+	period := paddingPeriodFactor * s.probeInterval
+	if now.Sub(s.probeSentAt) < period || s.health == Down || s.minInterval >= HelloInterval {
+		return false
+	}
+	isIdle := now.Sub(max(s.packetSentAt, s.packetReceivedAt)) >= period
+	hasRoom := now.Sub(s.packetSentAt) >= period || s.outbox.idleBytes >= s.linkMTU
+	return isIdle || (hasRoom && s.GetLoad().YieldedFeedRank == 0 && !s.HasOverloadedEnd())
 }
 
 // padLink tests the link's MTU with a full-size datagram. The next hello reports its size, so a peer that has missed it requests probes.
@@ -198,7 +206,7 @@ func (s *Session) receiveHello(now monotime.Time, counter uint64, frame []byte) 
 		s.RecordPeerLoss(now)
 	}
 	s.roundTrip.observe(now, hello, s.HasOverloadedEnd())
-	if s.health != Down {
+	if s.health != Down && now >= s.loss.discountedUntil { // Probes would keep the policer that a link test has met dropping.
 		wasMissing := s.mtu.missingSize > 0
 		if s.mtu.compare(now, int(hello.LargestSent)); s.mtu.missingSize > 0 && !wasMissing {
 			s.helloSentAt = 0 // The probe must be back within the suspicion time and a round trip.

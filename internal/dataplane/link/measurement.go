@@ -34,6 +34,9 @@ func (m *delayMonitor) observe(now monotime.Time, roundTrip time.Duration) {
 // GetMeasuredDelay returns half of the shortest recent round trip, or zero in the first seconds.
 func (s *Session) GetMeasuredDelay() time.Duration { return s.roundTrip.delay.previousMinimum / 2 }
 
+// HasLossSince reports whether a loss in either direction has shown since start.
+func (s *Session) HasLossSince(start monotime.Time) bool { return s.lossSeenAt >= start }
+
 // SendTest is Send for a datagram of a link test, whose loss the peer must not take for an MTU black hole.
 func (s *Session) SendTest(now monotime.Time, frames []byte) int {
 	s.sentAt = now
@@ -52,7 +55,7 @@ func (s *Session) DiscountTestLoss(queriedAt monotime.Time) {
 }
 
 // AnswerMeterQuery returns the response to a query of the peer's link test. The loss that the query announces does not count
-// against the link, unless that would end a degrade. The test pauses after any loss, so it hides no failure for long.
+// against the link, unless that would end a degrade. The streams have their detours meanwhile, and loss ends the test early.
 func (s *Session) AnswerMeterQuery(now monotime.Time, query wire.MeterQuery, receivedBytes uint64) wire.MeterResponse {
 	if query.MayCauseLoss {
 		s.DiscountTestLoss(now)

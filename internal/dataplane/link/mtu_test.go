@@ -6,22 +6,32 @@ import (
 	"time"
 )
 
-func TestFullSizeDatagramsTestOnlyALinkWithoutStreamPackets(t *testing.T) {
+func TestFullSizeDatagramsTestEachLinkAndCloseNoneWhoseStreamsPass(t *testing.T) {
 	for _, test := range []struct {
 		name            string
 		isSilent        [2]bool
+		expectedHealth  Health
 		expectedReasons []Reason
 	}{
-		{"idle", [2]bool{true, true}, []Reason{ReasonMTU}},
-		{"packets in the faulty direction", [2]bool{false, true}, nil},
-		{"packets in the other direction", [2]bool{true, false}, nil},
+		{"idle", [2]bool{true, true}, Down, []Reason{ReasonMTU}},
+		{"packets in the faulty direction", [2]bool{false, true}, Degraded, nil},
+		{"packets in the other direction", [2]bool{true, false}, Degraded, nil},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			l := newTestLink(t)
 			l.isSilent, l.filter = test.isSilent, dropIf(func(datagram []byte) bool { return len(datagram) > 1450 })
-			if l.run(5 * time.Second); !slices.Equal(l.downReasons[1], test.expectedReasons) {
+			l.run(5 * time.Second)
+			for range 20 {
+				if end := l.ends[1]; end.Health() != test.expectedHealth || end.Reason() != ReasonMTU {
+					t.Fatalf("health is %d with the reason %q, expected %d with %s", end.Health(), end.Reason(), test.expectedHealth, ReasonMTU)
+				}
+				l.run(time.Second)
+			}
+			if !slices.Equal(l.downReasons[1], test.expectedReasons) {
 				t.Errorf("down reasons are %v, expected %v", l.downReasons[1], test.expectedReasons)
 			}
+			l.filter = nil
+			l.waitForHealth(Up, 2*time.Second)
 		})
 	}
 }

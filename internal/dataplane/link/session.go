@@ -145,6 +145,9 @@ func (s *Session) Receive(now monotime.Time, datagram, buffer []byte) (plaintext
 	s.reorder.observe(now, header.Counter, previousHighest)
 	s.mtu.observe(len(datagram))
 	followsGap := header.Counter > previousHighest+1
+	if followsGap {
+		s.lossSeenAt = now
+	}
 
 	if payload == nil {
 		plaintext = s.receiveSessionFrame(now, header.Counter, plaintext, followsGap)

@@ -162,6 +162,9 @@ func (s *Session) receiveAck(now monotime.Time, ack wire.Ack) {
 		w.passedBytes = max(w.passedBytes, w.burstBytes)
 		w.burstBytes = 0
 	}
+	if lostCount > 0 {
+		s.lossSeenAt = now
+	}
 	if ack.DropSerial != w.peerAck.DropSerial {
 		w.peerDroppedAt = now
 	}

@@ -259,8 +259,8 @@ func (m *Meter) IsQueryDue(now monotime.Time) bool {
 func (m *Meter) TakeQuery(now monotime.Time) (query wire.MeterQuery, packetSize int) {
 	m.queriedAt = now
 	m.detector.unansweredCount++
-	isRepairing := m.phase == pausing && now.Sub(m.phaseStartedAt) < repairRoundTripCount*m.detector.roundTrip
-	query = wire.MeterQuery{SentAt: int64(now), MayCauseLoss: m.phase == runningTrial || isRepairing}
+	// In a pause, the repairs and the queries themselves can exceed a circuit that the streams nearly fill.
+	query = wire.MeterQuery{SentAt: int64(now), MayCauseLoss: m.phase == runningTrial || m.phase == pausing}
 	if m.phase == measuringMTU {
 		packetSize, query.MayCauseLoss = m.mtu.takeProbe(now)
 	}
