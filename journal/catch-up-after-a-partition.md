@@ -14,11 +14,34 @@ Each row includes those above it. With the last two fixes alone, five gaps remai
 On real processes, connected receivers of streams below 1 Mbit/s still fell up to 3 s behind. One deferred packet in 100 ms exceeds such a stream's headroom, so the new
 packets became late, and then the backlog went first. That packet now waits 600 ms while new ones are over 50 ms late.
 
+## A catch-up apart from the live stream
+
+Those fixes held on a quiet host. On real processes, `partition-5s` still had gaps of 1.2 and 2.0 s long after the repair, and a receiver that had never been cut off fell 1.8 s behind.
+Half of all repairs were duplicates. The simulation showed none of that until each node stopped for 4 to 34 ms about three times a second, which started 8,000 short detours.
+
+Each such detour began at the node's position, which was the start of its backlog. So it fetched all five seconds again, often as an urgent repair, and no frame could cancel that.
+
+These are runs of that workload in the simulation, with and without managers. Each row includes those above it.
+
+| Change | Duplicates, MB | Runs with a later gap over 300 ms | Receivers that lost expired packets, per run |
+| --- | --- | --- | --- |
+| Before. In 7 of 8 runs, a receiver that had kept its path fell 0.4 to 3 s behind | 131 to 165 | 8 of 8, up to 1.3 s | 0 |
+| Positions ignore a catch-up; it has its own queue; the gateway requests an eighth at a time from one parent | 19 to 24 | 1 of 4, 0.6 s | 3 to 8 |
+| It goes first where all receivers behind a link are catching up | 29 to 33 | 2 of 4, up to 1.8 s | 0 |
+| It gets what late new packets leave, and stays first once it has made them late | 30 to 34 | 2 of 4, up to 0.39 s | 0 |
+| Later holes join it, markers without packets count as an outage, and a slow parent is helped by the others | 29 to 35 | 0 of 4 | 0 |
+
+The duplicates had hidden the loss in the second row, because the detours added their capacity. The last row also ended seeds 5 and 71 of `TestOverlappingFailures`.
+Without its third part, seed 122 lost 239 messages although its second parent had idle capacity.
+
+- **Rejected: cancelling stale repairs with positions.** A relay knows only the positions that its children have happened to send, so it could not pass a cancellation on. A window bounds the waste at every hop without a new frame.
+- **Deleted:** a gateway that had lost its primary parent asked for its backlog as an urgent repair. That dates from a retention of 2 s, and delayed the other receivers in seed 71.
+
+`TestCatchUpAfterAPartitionNeitherPausesNorDelaysOthers` fails in two of four seeds without these changes.
+
 ## Open
 
-- A link serves one stream's backlog from its oldest packet. Receivers that have got further wait for those behind them, in one simulation for 4.5 s. A cursor for each position would divide the same idle capacity.
-- Receivers behind a relay that forwards nothing keep requesting repairs, which the relay fetches and discards. Such repairs probably take the rate of a shared link in seed 5 of `TestOverlappingFailures`.
-- Such a relay still forwards markers, so a graft behind it stays although it carries no packet (seed 1). It holds idle capacity until the fault ends.
+- A relay that forwards nothing still forwards markers, so a graft behind it stays although it carries no packet (seed 1). It holds idle capacity until the fault ends.
 - After an outage beyond the source's retention, a relay waits until each of its parents has reported the packets expired. One that has only a standby feed never does, which cost 4 s.
 
 ## Real processes

@@ -48,4 +48,3 @@ These were measured in the simulation.
 ## Open faults
 
 - The pacer finds an undeclared policer by exceeding it. `TestALinkPassesItsCarriersPolicer` expects no drop, and sees 8 to 10.
-- Without the repair throttle, `TestAnOverloadedParentGetsFewRepairRequests` sees 423 bytes of requests for each hole, against its limit of 60.

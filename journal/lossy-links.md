@@ -16,6 +16,19 @@ A degrade already starts the detour and keeps both paths, so the down state adde
 
 **The window** stalled a working direction when the other lost most Acks. It is now open while the local loss test is elevated, unless the node is overloaded and so causes the loss itself.
 
+## Repair requests to an overloaded parent
+
+A child repeated each request up to eight times within a round trip, although the parent lacked the packet too. In `TestAnOverloadedParentGetsFewRepairRequests`:
+
+| Variant | Bytes for each hole |
+| --- | --- |
+| Before | 423 |
+| Repeat only after a loss on the link, or after 450 ms | 67 |
+| Never repeat | 51, and the parent gives the holes up |
+| The second, with the first requests of 8 ms in one datagram | Below the limit of 60 |
+
+Holding back the first request too was rejected: a relay repairs a standby feed only when a child asks.
+
 ## A late peer was diagnosed as `mtu`
 
 With 1,303 processes on saturated hosts, links that stayed down logged `reason=mtu` 59 times. A peer sends probes only while it hears this end, so a late one sends hellos alone.

@@ -18,8 +18,8 @@ import (
 
 var overlapScheduleCount = flag.Uint64("overlap-schedules", 40, "number of schedules with overlapping failures")
 
-// In these schedules, the nodes behind a relay that forwards nothing keep a graft, or delay another receiver.
-var blackholeSymptomsBySeed = map[uint64]string{1: ": restoration without a feed: ", 5: ": below its rate: "}
+// In these schedules, the nodes behind a relay that forwards nothing keep a graft.
+var blackholeSymptomsBySeed = map[uint64]string{1: ": restoration without a feed: "}
 
 // overlapSchedule starts two to four failures before it ends the first.
 type overlapSchedule struct {

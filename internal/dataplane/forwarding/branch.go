@@ -101,8 +101,8 @@ func (s *Stream) openBranch(now monotime.Time, peer *peer, from wire.PacketID, g
 func (b *branch) startAt(now monotime.Time, sequence uint64) {
 	s := b.stream
 	s.skipStoppedFeed(now, sequence)
-	s.trackLateStart(now, sequence)
-	s.fetchRange(now, b.peer, streamlog.Range{From: sequence, To: s.log.Next()})
+	s.extendLog(now, b.peer, sequence)
+	s.requestDeferredHoles(now, holeRequest{needed: streamlog.Range{From: sequence, To: s.log.Next()}, isPosition: true})
 	b.cursor.MoveTo(sequence)
 	b.childNext = sequence
 }
@@ -174,6 +174,9 @@ func (b *branch) reconfigure() {
 		return
 	}
 	b.peer.scheduler.Configure(&b.flow, class, rateBps)
+	if class == scheduler.Standby {
+		b.cursor.CancelCatchUp()
+	}
 	b.flow.Rank = 0
 	b.isOptional = (class == scheduler.Degraded || class == scheduler.Opportunistic) && !b.graft.isActive
 	for _, arc := range b.listSubscribedArcs() {

@@ -94,7 +94,7 @@ func (s *Stream) replaceAlteredPackets(now monotime.Time, bounds streamlog.Range
 		return
 	}
 	s.repair.hasUnreadable = true
-	s.addHole(removed, now)
+	s.addHole(hole{bounds: removed, dueAt: now})
 	for _, upstream := range s.upstreams {
 		upstream.peer.verificationEnd = now.Add(verificationTime)
 	}

@@ -202,6 +202,7 @@ func (s *Stream) receivePacket(now monotime.Time, peer *peer, packet *receivedPa
 	s.takenCount++
 	if isRepair {
 		s.repairCount++
+		upstream.repairedAt = now
 	}
 	switch {
 	case s.output == nil:

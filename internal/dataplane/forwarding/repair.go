@@ -37,10 +37,15 @@ type hole struct {
 	dueAt monotime.Time
 	// neededAt is when the hole first became due, last got a repair, or was last requested by a child.
 	neededAt monotime.Time
+	// requestedAt is the time of the latest request under the current subscriptions, or zero.
+	requestedAt monotime.Time
+	// purpose is that of the hole's requests. If dueAt is monotime.Never, it applies unless the child names one.
+	purpose wire.RepairPurpose
+	catchUpProgress
 }
 
 func (h *hole) isUnrequestedUpTo(sequence uint64) bool {
-	return h.bounds.To == sequence && h.attemptCount == 0 && h.dueAt != monotime.Never
+	return h.bounds.To == sequence && h.attemptCount == 0 && h.dueAt != monotime.Never && !h.isCatchUp()
 }
 
 // repairState is what a node still asks its upstreams for.
@@ -51,24 +56,38 @@ type repairState struct {
 	// floor is the sequence below which every upstream has reported the packets expired.
 	floor    uint64
 	requests scheduler.Bucket
-	catchUp  catchUp
+	// catchUpEnd is the sequence after the packets that a gateway has missed in its latest outage.
+	catchUpEnd uint64
 }
 
 func (r *repairState) setRate(reservedBps int64) {
 	r.requests.Rate = minRequestRate + float64(reservedBps)/bitsPerRequest
 }
 
-func (s *Stream) addHole(bounds streamlog.Range, dueAt monotime.Time) {
-	if bounds.IsEmpty() {
+func (s *Stream) addHole(added hole) {
+	if added.bounds.IsEmpty() {
 		return
 	}
 	// Without its key, a node discards consecutive packets one by one.
-	if last := len(s.repair.holes) - 1; last >= 0 && dueAt != monotime.Never && s.repair.holes[last].isUnrequestedUpTo(bounds.From) {
-		s.repair.holes[last].bounds.To = bounds.To
+	last := len(s.repair.holes) - 1
+	if last >= 0 && added.dueAt != monotime.Never && !added.isCatchUp() && s.repair.holes[last].isUnrequestedUpTo(added.bounds.From) {
+		s.repair.holes[last].bounds.To = added.bounds.To
 		return
 	}
-	s.repair.holes = append(s.repair.holes, hole{bounds: bounds, dueAt: dueAt, neededAt: dueAt})
-	s.scheduleUpdate(dueAt)
+	added.neededAt = added.dueAt
+	added.advancedAt = added.dueAt
+	s.repair.holes = append(s.repair.holes, added)
+	s.scheduleUpdate(added.dueAt)
+}
+
+// computeFirstRequestTime returns when a hole that shows now is due. If the link has lost nothing, the peer
+// lacks the packets too. An overloaded one reads its socket in long batches, so the requests for one batch share a datagram.
+func (p *peer) computeFirstRequestTime(now monotime.Time) monotime.Time {
+	dueAt := now.Add(p.session.ReorderWindow())
+	if p.session.IsPeerOverloaded() && !p.session.HasLossSince(now.Add(-link.HelloInterval)) {
+		return dueAt.Add(link.HelloInterval).Truncate(link.HelloInterval)
+	}
+	return dueAt
 }
 
 // retryHoles makes the next update ask every upstream for the open holes. It follows
@@ -77,6 +96,10 @@ func (s *Stream) retryHoles(now monotime.Time) {
 	for index := range s.repair.holes {
 		if open := &s.repair.holes[index]; open.dueAt != monotime.Never {
 			open.dueAt, open.attemptCount, open.mayBeFilling = now, 1, false
+			open.requestedAt = 0
+			if s.isCatchingUpInPair() {
+				open.requestedEnd = 0
+			}
 		}
 	}
 }
@@ -110,6 +133,14 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 	if missingCount == 0 {
 		return false
 	}
+	if current.isCatchUp() {
+		if firstMissing > current.bounds.From {
+			current.bounds.From = firstMissing
+			current.advancedAt, current.neededAt = now, now
+		}
+		s.requestCatchUp(now, current)
+		return true
+	}
 	// Asking again while the first repairs arrive would duplicate those in flight. A parent that returns
 	// ahead of the detour leaves a long hole, and would lag if it had to fill that itself.
 	isFilling := (current.mayBeFilling && firstMissing > current.bounds.From) || (missingCount > smallHoleSize && s.isDetourFilling(now, current.bounds))
@@ -125,14 +156,13 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 		current.dueAt = monotime.Never
 		return true
 	}
-	if preferred == nil || isFilling {
+	if preferred == nil || isFilling || s.isRequestPending(now, current) {
 		return true
 	}
 	for _, upstream := range s.upstreams {
 		// The preferred upstream may itself be cut off, so a retry goes to all of them.
 		if upstream == preferred || (current.attemptCount > 0 && upstream.isReliedOn) {
-			// The packets that it has not passed yet are on their way.
-			s.sendRepairRequests(now, upstream.peer, streamlog.Range{From: current.bounds.From, To: min(current.bounds.To, max(upstream.next, upstream.start))})
+			s.sendRepairRequests(now, upstream, current.bounds, wire.RepairLoss)
 		}
 	}
 	wait := preferred.peer.session.RoundTrip()
@@ -146,15 +176,36 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 		wait = min(wait, plan.RepairTime/fastRetryCount)
 	}
 	current.attemptCount++
+	current.requestedAt = now
 	current.dueAt = current.dueAt.Add(wait)
 	return true
 }
 
-func (s *Stream) sendRepairRequests(now monotime.Time, peer *peer, bounds streamlog.Range) {
+// isRequestPending reports whether a repetition would only add work to overloaded parents: their links have lost neither
+// the hole's latest request nor a repair, so they lack the packets too, and send them on arrival.
+func (s *Stream) isRequestPending(now monotime.Time, current *hole) bool {
+	if current.requestedAt == 0 || now.Sub(current.requestedAt) >= relayCacheTime {
+		return false
+	}
+	reliedOnCount := 0
+	for _, upstream := range s.upstreams {
+		if !upstream.isReliedOn {
+			continue
+		}
+		if session := upstream.peer.session; !session.IsPeerOverloaded() || session.HasLossSince(current.requestedAt) {
+			return false
+		}
+		reliedOnCount++
+	}
+	return reliedOnCount == 1 || current.attemptCount > 1 // The first request went to only one of them.
+}
+
+func (s *Stream) sendRepairRequests(now monotime.Time, upstream *upstream, bounds streamlog.Range, purpose wire.RepairPurpose) {
+	bounds.To = min(bounds.To, max(upstream.next, upstream.start)) // The packets that it has not passed yet are on their way.
 	for run := range s.log.Holes(bounds) {
 		s.repair.requests.Tokens--
-		request := wire.RepairRequest{From: s.getPacketID(run.From), Count: uint32(run.To - run.From), WasUnreadable: s.repair.hasUnreadable, Purpose: s.getRepairPurpose(now, run)}
-		peer.control.enqueue(now, request.Append(s.engine.sendBuffer[:0]))
+		request := wire.RepairRequest{From: s.getPacketID(run.From), Count: uint32(run.To - run.From), WasUnreadable: s.repair.hasUnreadable, Purpose: purpose}
+		upstream.peer.control.enqueue(now, request.Append(s.engine.sendBuffer[:0]))
 	}
 }
 
@@ -181,36 +232,76 @@ func (s *Stream) findRepairUpstream(sequence uint64) *upstream {
 	return best
 }
 
-// fetchRange prepares the log to serve peer the needed packets. It asks further up
-// for those that are not yet requested, and tells peer which are gone.
-func (s *Stream) fetchRange(now monotime.Time, peer *peer, needed streamlog.Range) {
-	if floor := max(s.log.Floor(), s.repair.floor); needed.From < floor && s.log.Get(needed.From) == nil {
+// extendLog prepares the log to serve peer the packets from sequence on, and tells peer which are gone.
+func (s *Stream) extendLog(now monotime.Time, peer *peer, sequence uint64) {
+	if floor := max(s.log.Floor(), s.repair.floor); sequence < floor && s.log.Get(sequence) == nil {
 		peer.control.enqueue(now, wire.Expired{Floor: s.getPacketID(floor)}.Append(s.engine.sendBuffer[:0]))
 	}
-	if older := s.log.ExtendFrom(now, needed.From); !older.IsEmpty() {
-		s.addHole(older, monotime.Never)
+	purpose := wire.RepairLoss
+	if base := s.log.Base(); base < s.log.Next() && now.Sub(s.log.SeenAt(base)) > plan.MaxGap {
+		purpose = wire.RepairSharedCatchUp // A failover needs nothing from before a full cache.
+	}
+	if older := s.log.ExtendFrom(now, sequence); !older.IsEmpty() {
+		s.addHole(hole{bounds: older, dueAt: monotime.Never, purpose: purpose})
 		for _, branch := range s.branches {
 			branch.cursor.ExcludeBefore(older.To) // the log may have had and sent them before
 		}
 		s.cache.extend(now, relayCacheTime) // so that they can be repaired in turn
 	}
-	s.requestDeferredHoles(now, needed)
+}
+
+// holeRequest is what a child needs of the node's holes.
+type holeRequest struct {
+	needed  streamlog.Range
+	purpose wire.RepairPurpose
+	// isPosition is set if the child has only stated its position, and so no purpose.
+	isPosition bool
+	// isExtension is the result of streamlog.Cursor.ExtendsCatchUp.
+	isExtension bool
 }
 
 // requestDeferredHoles starts the repair of the needed packets that no child had asked for, or that would wait behind a long repair.
-func (s *Stream) requestDeferredHoles(now monotime.Time, needed streamlog.Range) {
+func (s *Stream) requestDeferredHoles(now monotime.Time, request holeRequest) {
 	for index, deferred := range s.repair.holes {
-		overlap := streamlog.Range{From: max(deferred.bounds.From, needed.From), To: min(deferred.bounds.To, needed.To)}
-		switch {
-		case overlap.IsEmpty():
-		case deferred.dueAt != monotime.Never && !overlap.CanOvertake(streamlog.Range{From: deferred.bounds.From, To: overlap.From}):
+		overlap := streamlog.Range{From: max(deferred.bounds.From, request.needed.From), To: min(deferred.bounds.To, request.needed.To)}
+		if overlap.IsEmpty() {
+			continue
+		}
+		started := hole{bounds: overlap, dueAt: now, purpose: request.purpose}
+		if request.isPosition {
+			started.purpose = deferred.purpose
+		}
+		if deferred.dueAt != monotime.Never && !started.needsOwnRequest(deferred, request) {
 			s.repair.holes[index].neededAt = now
-		default:
-			s.repair.holes[index].bounds.To = overlap.From
-			s.addHole(overlap, now)
-			s.addHole(streamlog.Range{From: overlap.To, To: deferred.bounds.To}, deferred.dueAt)
+			if deferred.isCatchUp() || (started.isCatchUp() && s.isOutdated(now, overlap.From)) {
+				s.repair.holes[index].purpose = started.purpose
+			}
+			continue
+		}
+		remainder := deferred
+		remainder.bounds.From = overlap.To
+		s.repair.holes[index].bounds.To = overlap.From
+		if deferred.dueAt != monotime.Never && started.isCatchUp() {
+			started.bounds.To = remainder.bounds.To
+			started.window = deferred.window
+			remainder.bounds.From = remainder.bounds.To
+		}
+		if deferred.dueAt != monotime.Never || !s.extendCatchUp(started) {
+			s.addHole(started)
+		}
+		if !remainder.bounds.IsEmpty() {
+			s.repair.holes = append(s.repair.holes, remainder)
 		}
 	}
+}
+
+// needsOwnRequest reports whether the hole, which is a part of one that is being repaired, must not wait for its turn in that.
+func (h *hole) needsOwnRequest(whole hole, request holeRequest) bool {
+	earlier := streamlog.Range{From: whole.bounds.From, To: h.bounds.From}
+	if h.isCatchUp() {
+		return whole.isCatchUp() && !earlier.IsEmpty() && !request.isExtension && !request.isPosition
+	}
+	return whole.isCatchUp() || h.bounds.CanOvertake(earlier)
 }
 
 func (s *Stream) receiveRepairRequest(now monotime.Time, peer *peer, request wire.RepairRequest) {
@@ -219,14 +310,18 @@ func (s *Stream) receiveRepairRequest(now monotime.Time, peer *peer, request wir
 		return
 	}
 	needed := streamlog.Range{From: from, To: from + uint64(request.Count)}
-	branch.childNext = min(branch.childNext, from) // Otherwise this node could tell its parents to skip those packets.
-	s.trackCatchUp(branch, request)
-	s.fetchRange(now, peer, needed)
 	if request.WasUnreadable {
 		branch.sentKeys = sentKeys{}
 		s.replaceAlteredPackets(now, needed)
 	}
-	branch.cursor.Repair(&s.log, needed, now.Add(-peer.session.RoundTrip()))
+	if request.Purpose == wire.RepairLoss {
+		branch.childNext = min(branch.childNext, from) // Otherwise this node could tell its parents to skip those packets.
+		s.extendLog(now, peer, from)
+		s.requestDeferredHoles(now, holeRequest{needed: needed})
+		branch.cursor.Repair(&s.log, needed, now.Add(-peer.session.RoundTrip()))
+	} else {
+		branch.receiveCatchUpRequest(now, needed, request.Purpose)
+	}
 	branch.activate(now)
 }
 

@@ -30,11 +30,11 @@ type synchronization struct {
 	sentNext, confirmedNext uint64
 }
 
-// findFirstNeeded returns the node's position: the first packet that it still expects from a parent.
+// findFirstNeeded returns the node's position: the first packet that it still expects from a parent, other than in a catch-up.
 func (s *Stream) findFirstNeeded() uint64 {
 	first := s.log.Next()
 	for _, hole := range s.repair.holes {
-		if hole.dueAt == monotime.Never {
+		if hole.dueAt == monotime.Never || hole.isCatchUp() {
 			continue
 		}
 		for run := range s.log.Holes(streamlog.Range{From: hole.bounds.From, To: min(hole.bounds.To, first)}) {
@@ -109,7 +109,7 @@ func (s *Stream) sendPosition(now monotime.Time, upstream *upstream, needsConfir
 // hasPosition reports whether the end of the log tells what the receivers need next.
 // That is no longer so at a relay that has had no feed for longer than a failover takes,
 // or whose feed waits in its socket. A gateway that has been without any link also joins at
-// the newest packet, and requests the earlier ones as a catchUp.
+// the newest packet, and requests the earlier ones as a catch-up.
 func (s *Stream) hasPosition(now monotime.Time) bool {
 	if s.epoch == 0 || s.positionedAt == 0 {
 		return false
@@ -137,7 +137,7 @@ func (s *Stream) receivePosition(now monotime.Time, peer *peer, position wire.Po
 	}
 	s.skipStoppedFeed(now, next)
 	branch.childNext = next
-	s.requestDeferredHoles(now, streamlog.Range{From: next, To: s.log.Next()})
+	s.requestDeferredHoles(now, holeRequest{needed: streamlog.Range{From: next, To: s.log.Next()}, isPosition: true})
 	s.forwardPosition(now)
 	branch.cursor.SkipTo(min(next, s.log.Next()))
 	// A packet that arrived after the previous Step has not had its turn, so it is no backlog.

@@ -34,6 +34,8 @@ type upstream struct {
 	receivedAt monotime.Time
 	// advancedAt is receivedAt without the markers.
 	advancedAt monotime.Time
+	// repairedAt is when the peer last filled a hole.
+	repairedAt monotime.Time
 	// start is where the latest replay from the peer began.
 	start uint64
 	// floor is the sequence below which the peer has reported the packets expired.
@@ -107,26 +109,41 @@ func (s *Stream) followUpstream(now monotime.Time, peer *peer, id wire.PacketID)
 	}
 	upstream.epoch, upstream.next = id.Epoch, max(upstream.next, id.Sequence)
 	s.skipStoppedFeed(now, id.Sequence)
-	if next := s.log.Next(); id.Sequence > next {
-		isAfterOutage := s.positionedAt == 0 || s.log.Base() == next || now.Sub(s.log.SeenAt(next-1)) >= plan.DetectionTime
-		isAfterLongOutage := s.positionedAt == 0 || (id.Sequence-next > smallHoleSize && now.Sub(s.positionedAt) > relayCacheTime)
-		s.log.ExtendTo(now, id.Sequence)
-		dueAt := now.Add(peer.session.ReorderWindow())
-		// The receivers usually got what a relay missed in an outage by another
-		// path. Fetching it unasked would make this path lag for seconds.
-		// Neither does a relay repair a standby feed before a detour needs it.
-		if s.output == nil && ((id.Sequence-next > smallHoleSize && isAfterOutage) || s.hasOnlyStandbyFeeds()) {
-			dueAt = monotime.Never
-		}
-		if s.output != nil && isAfterLongOutage {
-			s.repair.catchUp = catchUp{end: id.Sequence, purpose: wire.RepairCatchUp, startedAt: now}
-		}
-		firstNeeded := min(max(next, s.findChildrenPosition()), id.Sequence)
-		s.addHole(streamlog.Range{From: next, To: firstNeeded}, monotime.Never)
-		s.addHole(streamlog.Range{From: firstNeeded, To: id.Sequence}, dueAt)
+	if id.Sequence > s.log.Next() {
+		s.addSkippedPackets(now, peer, id.Sequence)
 	}
 	upstream.receivedAt, s.receivedAt, s.positionedAt = now, now, now
 	return upstream
+}
+
+// addSkippedPackets extends the log with holes up to end, which peer has passed.
+func (s *Stream) addSkippedPackets(now monotime.Time, peer *peer, end uint64) {
+	next := s.log.Next()
+	isAfterOutage := s.positionedAt == 0 || s.log.Base() == next || now.Sub(s.log.SeenAt(next-1)) >= plan.DetectionTime
+	isAfterLongOutage := s.positionedAt == 0 || (end-next > smallHoleSize && now.Sub(s.positionedAt) > relayCacheTime)
+	startsCatchUp := s.output != nil && (isAfterLongOutage || s.hasOnlyMarkers(now, end))
+	s.log.ExtendTo(now, end)
+	if s.output != nil && !isAfterLongOutage && s.prolongCatchUp() {
+		return
+	}
+	if startsCatchUp {
+		s.startCatchUp(now)
+		return
+	}
+	needed := hole{dueAt: peer.computeFirstRequestTime(now)}
+	// The receivers usually got what a relay missed in an outage by another
+	// path. Fetching it unasked would make this path lag for seconds.
+	// Neither does a relay repair a standby feed before a detour needs it.
+	if s.output == nil && ((end-next > smallHoleSize && isAfterOutage) || s.hasOnlyStandbyFeeds()) {
+		needed.dueAt = monotime.Never
+	}
+	// A relay that forwards nothing may still forward markers.
+	if isAfterLongOutage || (end-next > smallHoleSize && s.log.Get(next-1) == nil && now.Sub(s.getPacketTime()) > relayCacheTime) {
+		needed.purpose = wire.RepairSharedCatchUp
+	}
+	needed.bounds = streamlog.Range{From: min(max(next, s.findChildrenPosition()), end), To: end}
+	s.addHole(hole{bounds: streamlog.Range{From: next, To: needed.bounds.From}, dueAt: monotime.Never, purpose: needed.purpose})
+	s.addHole(needed)
 }
 
 func (s *Stream) hasOnlyStandbyFeeds() bool {
@@ -191,7 +208,7 @@ func (s *Stream) clearEpoch() {
 	s.previousEpoch, s.epoch, s.receivedAt = s.epoch, 0, 0
 	s.log.Reset(0)
 	s.keys = streamkey.Ring{}
-	s.repair.holes, s.repair.floor, s.repair.catchUp = nil, 0, catchUp{}
+	s.repair.holes, s.repair.floor, s.repair.catchUpEnd = nil, 0, 0
 	for _, upstream := range s.upstreams {
 		upstream.next, upstream.start, upstream.floor, upstream.synchronization = 0, 0, 0, synchronization{}
 	}

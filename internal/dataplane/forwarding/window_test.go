@@ -2,7 +2,6 @@ package forwarding
 
 import (
 	"bytes"
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 // reservedPacketRate is the reserved rate of the chain's stream, in packets a millisecond.
@@ -170,11 +168,9 @@ func TestAnOverloadedParentGetsFewRepairRequests(t *testing.T) {
 		c.engines[sourceIndex].FindStream(testStream).Publish(c.now, droppedPayload)
 		c.publish(batchSize - 1)
 	}
-	var symptom error
 	if byteCount > holeCount*maxBytesPerHole {
-		symptom = fmt.Errorf("the receiver sent %d bytes for each hole, expected at most %d", byteCount/holeCount, maxBytesPerHole)
+		t.Errorf("the receiver sent %d bytes for each hole, expected at most %d", byteCount/holeCount, maxBytesPerHole)
 	}
-	knownbug.ExpectFailure(t, "link-window", symptom)
 	c.onDatagram = nil
 	c.isOverloaded[relayIndex] = false
 	c.run(200 * time.Millisecond)

@@ -1,9 +1,6 @@
 package streamlog
 
-import (
-	"github.com/palomar-broadcast/treecast/internal/monotime"
-	"github.com/palomar-broadcast/treecast/internal/plan"
-)
+import "github.com/palomar-broadcast/treecast/internal/monotime"
 
 // maxResendRun bounds the resends between two new packets. A long repair for one
 // receiver must not stall the others behind the same child.
@@ -15,13 +12,10 @@ type Cursor struct {
 	// start is the lowest sequence that the child has asked for.
 	start uint64
 	next  uint64
-	// resends holds the sequences below next that go before new packets, and
-	// deferred those below deferredEnd, which go after them.
-	resends        rangeSet
-	resendRun      int
-	deferred       rangeSet
-	deferredEnd    uint64
-	deferredReadAt monotime.Time
+	// resends holds the sequences below next that go before new packets.
+	resends   rangeSet
+	resendRun int
+	catchUp   catchUpQueue
 	// lastResent is the latest run of consecutive sequences that ReadResend has returned.
 	lastResent Range
 	// hasOvertaken is set if the latest resend went ahead of an older one. The two then take turns.
@@ -31,31 +25,14 @@ type Cursor struct {
 // MoveTo moves the cursor to sequence and drops its resends.
 func (c *Cursor) MoveTo(sequence uint64) {
 	c.start, c.next, c.resends = sequence, sequence, c.resends[:0]
-	c.deferred, c.deferredEnd, c.lastResent = nil, 0, Range{}
+	c.lastResent = Range{}
+	c.CancelCatchUp()
 }
 
-// SkipTo drops the packets before sequence from the backlog and from the resends.
+// SkipTo drops the packets before sequence from the backlog and from the resends, but not from a catch-up.
 func (c *Cursor) SkipTo(sequence uint64) {
 	c.next = max(c.next, sequence)
 	c.resends.removeBefore(sequence)
-	c.deferred.removeBefore(sequence)
-}
-
-// DeferBefore makes later resends of the packets before sequence wait until no new packet does.
-func (c *Cursor) DeferBefore(sequence uint64) { c.deferredEnd = max(c.deferredEnd, sequence) }
-
-// ResumeFrom undoes DeferBefore for the packets from sequence on.
-func (c *Cursor) ResumeFrom(sequence uint64) {
-	if sequence >= c.deferredEnd {
-		return
-	}
-	queued := c.deferred
-	c.deferredEnd, c.deferred = sequence, nil
-	for _, run := range queued {
-		for ; !run.IsEmpty(); run.From++ {
-			c.Resend(run.From)
-		}
-	}
 }
 
 // Next returns the first sequence that the cursor has not passed.
@@ -63,7 +40,7 @@ func (c *Cursor) Next() uint64 { return c.next }
 
 // FirstUnsent returns the lowest sequence that the cursor has yet to read.
 func (c *Cursor) FirstUnsent() uint64 {
-	return c.deferred.getMinimum(c.resends.getMinimum(c.next))
+	return c.catchUp.queued.getMinimum(c.resends.getMinimum(c.next))
 }
 
 // ExcludeBefore stops the cursor from following the holes before sequence, until Repair names them.
@@ -76,7 +53,7 @@ func (c *Cursor) ExcludeBefore(sequence uint64) { c.start = max(c.start, sequenc
 func (c *Cursor) Repair(log *Log, missing Range, inFlightSince monotime.Time) {
 	previousStart := c.start
 	c.start = min(c.start, missing.From)
-	if run := c.lastResent; run.From <= missing.From && run.To < min(missing.To, c.next) && run.To == c.FirstUnsent() {
+	if run := c.lastResent; run.From <= missing.From && run.To < min(missing.To, c.next) && run.To == c.resends.getMinimum(c.next) {
 		missing.From = max(missing.From, run.To)
 	}
 	for sequence := max(missing.From, log.base); sequence < min(missing.To, log.next); sequence++ {
@@ -84,7 +61,7 @@ func (c *Cursor) Repair(log *Log, missing Range, inFlightSince monotime.Time) {
 			c.Resend(sequence)
 		}
 	}
-	if missing.CanOvertake(Range{c.FirstUnsent(), missing.From}) {
+	if missing.CanOvertake(Range{c.resends.getMinimum(c.next), missing.From}) {
 		c.resends.splitAt(missing.From)
 		c.resends.splitAt(missing.To)
 	}
@@ -93,11 +70,11 @@ func (c *Cursor) Repair(log *Log, missing Range, inFlightSince monotime.Time) {
 // Resend queues sequence, once, if the cursor has passed it.
 func (c *Cursor) Resend(sequence uint64) {
 	switch {
-	case sequence >= c.next || sequence < c.start:
-	case sequence < c.deferredEnd:
-		c.deferred.add(sequence)
-	default:
+	case sequence >= c.next:
+	case sequence >= c.start:
 		c.resends.add(sequence)
+	case c.catchUp.requested.From <= sequence && sequence < c.catchUp.requested.To:
+		c.catchUp.queued.add(sequence)
 	}
 }
 
@@ -107,36 +84,20 @@ func (c *Cursor) ReadResend(now monotime.Time, log *Log) (sequence uint64, packe
 	if c.resendRun >= maxResendRun && c.next < log.next {
 		return 0, nil
 	}
-	if len(c.deferred) > 0 && c.isDeferredDue(now, log) {
-		c.deferredReadAt = now
-		sequence, packet = c.deferred.takePacket(log, !c.hasOvertaken)
+	if sequence, packet = c.readCatchUp(now, log); packet != nil {
+		return sequence, packet
 	}
-	if packet == nil {
-		sequence, packet = c.resends.takePacket(log, !c.hasOvertaken)
-	}
+	sequence, packet = c.resends.takePacket(log, !c.hasOvertaken)
 	if packet == nil {
 		return 0, nil
 	}
-	c.hasOvertaken = sequence > c.FirstUnsent()
+	c.hasOvertaken = sequence > c.resends.getMinimum(c.next)
 	if sequence != c.lastResent.To {
 		c.lastResent.From = sequence
 	}
 	c.lastResent.To = sequence + 1
 	c.resendRun++
 	return sequence, packet
-}
-
-// isDeferredDue lets deferred packets wait for the others, unless the new ones are late already. So that a busy link cannot
-// starve them, one leaves in each interval. That may exceed the headroom of a slow stream, so it grows when new ones wait.
-func (c *Cursor) isDeferredDue(now monotime.Time, log *Log) bool {
-	if !c.HasBacklogSince(log, now) && len(c.resends) == 0 {
-		return true
-	}
-	interval := plan.DetectionTime
-	if c.HasBacklogSince(log, now.Add(-plan.MaxLateness)) {
-		interval = 2 * plan.MaxGap
-	}
-	return c.HasBacklogSince(log, now.Add(-plan.MaxGap)) || now.Sub(c.deferredReadAt) > interval
 }
 
 // ReadNext advances past the next packet of log and returns it, or nil at the end.
@@ -159,5 +120,5 @@ func (c *Cursor) HasBacklogSince(log *Log, start monotime.Time) bool {
 
 // HasBacklog reports whether a read might return a packet.
 func (c *Cursor) HasBacklog(log *Log) bool {
-	return c.next < log.next || len(c.resends)+len(c.deferred) > 0
+	return c.next < log.next || len(c.resends)+len(c.catchUp.queued) > 0
 }

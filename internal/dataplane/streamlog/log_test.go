@@ -129,22 +129,6 @@ func TestCursorSkipsHolesAndRepairsOnce(t *testing.T) {
 	check(0, 1, 2, 8, 3, 4)
 }
 
-func TestResumeFromKeepsTheDeferredPacketsQueued(t *testing.T) {
-	log, cursor := newTestLog(20), &Cursor{}
-	insertPackets(log, 10, 5)
-	readAll(cursor, log)
-	cursor.DeferBefore(5)
-	for sequence := range uint64(5) {
-		insertPackets(log, 20, sequence)
-		cursor.Resend(sequence)
-	}
-	cursor.ResumeFrom(2)
-	cursor.Repair(log, Range{2, 5}, 15) // The packets filled their holes within the last round trip.
-	if actual := readAll(cursor, log); !slices.Equal(actual, []uint64{2, 3, 4, 0, 1}) {
-		t.Errorf("read %v, expected 2 to 4, and then 0 and 1", actual)
-	}
-}
-
 func TestRepeatedRequestDoesNotRestartARepairInProgress(t *testing.T) {
 	log, cursor := newTestLog(20), &Cursor{}
 	insertPackets(log, 10, 0, 1, 2, 3, 4)
@@ -172,35 +156,5 @@ func TestAShortRepairTakesTurnsWithALongOne(t *testing.T) {
 	cursor.Repair(log, Range{12, 14}, 15)
 	if actual := readAll(cursor, log); !slices.Equal(actual[:5], []uint64{12, 0, 13, 1, 2}) {
 		t.Errorf("read %v, expected it to start with 12, 0, 13, 1 and 2", actual)
-	}
-}
-
-func TestAnOldRepairDoesNotPutDeferredPacketsFirst(t *testing.T) {
-	const now = monotime.Time(time.Second)
-	log, cursor := newTestLog(20), &Cursor{}
-	insertPackets(log, 10, 0, 1, 2, 3, 4)
-	readAll(cursor, log)
-	cursor.DeferBefore(3)
-	cursor.Repair(log, Range{0, 5}, 15)
-	insertPackets(log, now, 5)
-	cursor.ReadResend(now, log) // One deferred packet leaves in each plan.DetectionTime.
-	if sequence, _ := cursor.ReadResend(now, log); sequence != 3 {
-		t.Errorf("read packet %d, expected 3, because the newest packet is not late", sequence)
-	}
-}
-
-func TestDeferredPacketsDoNotMakeNewOnesLate(t *testing.T) {
-	const arrival = monotime.Time(time.Second)
-	for age, isReadExpected := range map[time.Duration]bool{10 * time.Millisecond: true, 100 * time.Millisecond: false, 400 * time.Millisecond: true} {
-		log, cursor := newTestLog(20), &Cursor{}
-		insertPackets(log, 10, 0, 1)
-		readAll(cursor, log)
-		cursor.DeferBefore(2)
-		cursor.Repair(log, Range{0, 2}, 15)
-		cursor.ReadResend(arrival.Add(-100*time.Millisecond), log)
-		insertPackets(log, arrival, 2)
-		if _, packet := cursor.ReadResend(arrival.Add(age), log); (packet != nil) != isReadExpected {
-			t.Errorf("beside a new packet of age %v, a deferred one was read: %v", age, packet != nil)
-		}
 	}
 }

@@ -20,6 +20,23 @@ func (s *rangeSet) add(sequence uint64) {
 	}
 }
 
+func (s *rangeSet) contains(sequence uint64) bool {
+	ranges := *s
+	index := sort.Search(len(ranges), func(i int) bool { return ranges[i].To > sequence })
+	return index < len(ranges) && ranges[index].From <= sequence
+}
+
+// takeFirst removes and returns the first sequence of the range at index.
+func (s *rangeSet) takeFirst(index int) uint64 {
+	run := &(*s)[index]
+	sequence := run.From
+	run.From++
+	if run.IsEmpty() {
+		*s = slices.Delete(*s, index, index+1)
+	}
+	return sequence
+}
+
 func (s *rangeSet) removeBefore(sequence uint64) {
 	if *s = slices.DeleteFunc(*s, func(r Range) bool { return r.To <= sequence }); len(*s) > 0 {
 		(*s)[0].From = max((*s)[0].From, sequence)
@@ -52,12 +69,8 @@ func (s *rangeSet) takePacket(log *Log, mayOvertake bool) (sequence uint64, pack
 		if first := (*s)[0]; mayOvertake && first.To-first.From >= overtakingRatio {
 			index = max(0, slices.IndexFunc(*s, func(r Range) bool { return r.CanOvertake(first) }))
 		}
-		run := &(*s)[index]
-		sequence, packet = run.From, log.Get(run.From)
-		run.From++
-		if run.IsEmpty() {
-			*s = slices.Delete(*s, index, index+1)
-		}
+		sequence = s.takeFirst(index)
+		packet = log.Get(sequence)
 	}
 	return sequence, packet
 }
