@@ -36,9 +36,6 @@ func TestLossOnEveryUplinkOfASiteLosesNoMessage(t *testing.T) {
 							t.Errorf("link %s:%s went down with the reason %s", nodeID, event.Peer, event.Reason)
 						}
 					}
-					if min(lossPercents[0], lossPercents[1]) > 15 {
-						network.SetMaxGap(time.Second) // Two failures at once are under P5.
-					}
 					for index, relayID := range relayIDs {
 						network.SetLinkConditions(siteID, relayID, wan.Conditions{LossPercent: lossPercents[index]})
 					}
