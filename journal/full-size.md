@@ -9,6 +9,7 @@
 3. One loop limits the busiest relays, so do two or four shards hold the rate? (Runs c)
 4. Do the later changes of the engine hold it, and does touching memory help more than it stalls the hosts' network? (Runs d to g)
 5. With a socket for each shard, do the busiest relays hold the rate on two or four shards, and do the hosts carry a bundle for each lane? (Runs from h, on at most 32 hosts)
+6. Does the final build of this release hold the rate, and does the report [trace each long gap](gap-origins.md) to a node? (Runs l)
 
 ## Answer
 

@@ -22,3 +22,13 @@ Run in parts of at most four minutes, the tests took 45 minutes in total, and th
 
 - Two tests dropped TCP segments with a packet filter, which needs `CAP_NET_ADMIN` on current kernels, so they passed only as root. They now use `IP_MINTTL`.
 - The dashboard once gave "unknown or revoked" for an expired token. A read that starts between the sign-out and the reload lacks the token, and its 401 replaced the first reason.
+
+## Whole runs
+
+Both are of `9313eee6`, with 2,432 tests.
+
+`.ci/run` passed five times in a row on an idle 32-core machine, in 574, 495, 464, 457 and 467 s. The first run installed the tools and had an empty build cache, and the second was in another checkout.
+An attempt on a copy without the git history failed in the build, because the upgrade tests compile the previous release from it.
+
+`go tool runtests` passed in a fresh clone under `taskset -c 30,31`, in 80 minutes and 1 s: 630 s of building, 2,132 s of package tests and 2,039 s of process tests.
+It took 101 minutes of CPU time. The machine's other 30 cores were busy throughout, and several benchmarks and seven minutes of another CI run also used these two. It was not run on two idle cores.
