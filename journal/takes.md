@@ -23,7 +23,7 @@ DESIGN proposed cut records that the source writes into the stream. A take diffe
 takes its sites, which is a common reason for a take. So the gateway switches: `tablesync` rewrites its table at the take's time, and the output pipeline
 sees a stream that gets another's URLs at a higher rank, as with `--take-outputs`.
 
-Without a random-access point, the gateway subscribes to the next stream first, and cancels the other at the first frame. The two overlap by one round trip of the access link. The reverse order
+The taker's source still has a part, which [its own section](#the-start-of-a-take) explains. Without a random-access point, the gateway subscribes to the next stream first, and cancels the other at the first frame. The two overlap by one round trip of the access link. The reverse order
 would turn a lost subscription into a pause, and the simulation's check of the guarantees allows the overlap for 100 ms.
 
 ## A cut at a random-access point
@@ -63,14 +63,31 @@ Of 1,200 schedules with takes, 20 failed after the first fixes.
 | A gateway that waited for its cut took the stream to restore its partner, and delivered a packet twice | A stream that has yielded starts no epoch and keeps no graft |
 | A taker was deleted, and the site had not got the table | The end signal in the stream brings the owner back |
 
-Two faults are open. If a release reaches only the gateway that gets the owner from its partner, that partner has no feed to give until it has the table (seed 1469). It could subscribe for its child, but both streams
-would then be on its circuit. And a deleted taker's second source gateway can publish after the first one's end signal, which makes the taker cut in again (seed 558).
+## The start of a take
 
-A third is open and has no deterministic test. With its SRT output under the site's key, the scenario of `TestSecondTakeKeepsTheSRTDecoderOfAPair` lost the decoder at the second take in about a third of the runs, on a host with a load above 100.
-In one log, the returned taker's lease had passed to the other gateway. A fixed rank for a returned lease broke the late extension of a taker, and in a run with it the owner's lease moved instead, perhaps because of the load.
-The test now has that output under a gateway's key.
+At first the gateway subscribed at the take's time, and judged each message by its arrival. The oracle then had two allowances that hid two faults: a site that joined
+just after a stall of the source aired the backlog, and a failover at the take's time cost the taker's first messages and aired more of it at the end.
+Without the allowances, 3 of the first 250 schedules failed.
 
-The oracle was wrong in two ways. It forbade the backlog of a stalled source, which every receiver gets, and it allowed no delay of the switch during a fault.
+| Option | Verdict |
+| --- | --- |
+| Each late packet carries its age | Not built. Most of a backlog waits in the shaper, behind the packer, and every stream would pay for it |
+| Markers or answers carry the source's clock | Not built. A stalled source sends none, and a stored offset drifts until a booked take starts |
+| The gateway asks the source for its position at the take's time | Not built. Each booked take would start a round trip to the source late, on a circuit without room for that backlog |
+| The source has the starts in its table, marks its messages as for an added output, and announces the first marked packet | Built. All sites start at the same message, and the receiver's own marking is gone |
+
+The gateway cuts at the announcement, so the owner stays on air behind a stalled source or a late table. If a failover delays its subscription, it joins at the announced packet.
+A taker now leaves at the time of its release, unless the next stream waits for a picture. The cost is that a taker which sends nothing silences the outputs after 2.5 s, not 300 ms.
+
+| Further fault | Cause and fix |
+| --- | --- |
+| A second take disconnected a pair's SRT decoder | The two gateways stop receiving at different packets. The standby kept its extra message, took the holder for stalled, got the lease and aired that message. A taken stream now discards it, and a returned lease follows the owner's. A fixed rank for the returned lease alone had failed, because the owner's lease moved too |
+| A release reached one gateway of a pair, and the outputs paused for 0.7 s (seed 1469) | The other waited for its watch. A gateway that switches now tells its neighbours, and a partner with an older table fetches it at once |
+| Between two takes, the next taker's source had just lost the managers (seed 179) | The gateway's query names the start, and a source that lacks it fetches its table |
+| A standby that already received the taker discarded its first messages (seed 1000000040) | The outputs waited for the engine's cut, and that for the paused partner. The mark now suffices |
+| A deleted taker cut in again (seed 558) | The guess that a second gateway had published was wrong. The merge published the backup's contribution behind its own end signal. It now waits for a contribution that it needs, and drops the rest |
+| A gateway that had missed a take aired the owner after its restart | It had subscribed by the table on its disk. It now drops what it has held |
+| The history counted a late start's backlog as lost | It subtracts the delay that the span has since made up |
 
 ## Measurements
 

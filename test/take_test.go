@@ -2,7 +2,6 @@ package test
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -17,7 +16,6 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/client"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/test/harness"
 )
@@ -147,7 +145,7 @@ func TestTakeAndReturnOnFullLinks(t *testing.T) {
 }
 
 // takePairTwice takes, releases and takes again a UDP output of a pair and an SRT output under srtKey. It returns the decoder's socket of the first.
-func takePairTwice(t *testing.T, srtKey string) (*harness.Cluster, *net.UDPConn, *taggedDecoder) {
+func takePairTwice(t *testing.T, srtKey string) (*harness.Cluster, *net.UDPConn) {
 	cluster := harness.StartCluster(t, strings.Replace(pairTopology, "links:\n", `  - {id: west}
 links:
   - {a: west, b: r3, capacity_mbps: 100, delay_ms: 1}
@@ -172,23 +170,16 @@ links:
 	decoder.expectRuns(t, "output", "NGN")
 	cluster.RunCommand("stream", "take", "game", "--receivers", "east")
 	decoder.expectRuns(t, "output", "NGNG")
-	return cluster, socket, srtDecoder
+	srtDecoder.expectRuns(t, "SRT output", "NGNG")
+	return cluster, socket
 }
 
 func TestSecondTakeKeepsTheSRTDecoderOfAPair(t *testing.T) {
-	_, _, decoder := takePairTwice(t, "east")
-	decoder.mutex.Lock()
-	defer decoder.mutex.Unlock()
-	if decoder.runs == "NGN" {
-		knownbug.TolerateFailure(t, "takes", errors.New("the second take has disconnected the SRT decoder"))
-	} else if decoder.runs != "NGNG" || decoder.maxGap > history.MaxGap {
-		t.Errorf("the SRT output got the runs %.40q with a gap of %v, expected NGNG and at most %v", decoder.runs, decoder.maxGap, history.MaxGap)
-	}
+	takePairTwice(t, "east")
 }
 
 func TestTakenSiteIsMonitoredUnderItsTaker(t *testing.T) {
-	cluster, socket, srtDecoder := takePairTwice(t, "east-a")
-	srtDecoder.expectRuns(t, "SRT output", "NGNG")
+	cluster, socket := takePairTwice(t, "east-a")
 	listAlarms := func() []api.Alarm {
 		return slices.DeleteFunc(must.Get(cluster.Client.ListAlarms(t.Context())), func(alarm api.Alarm) bool { return alarm.Target == "west" })
 	}

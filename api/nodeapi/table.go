@@ -92,6 +92,8 @@ type Stream struct {
 	BookedStartAt time.Time `json:"booked_start_at,omitzero" cbor:"30,keyasint,omitzero"`
 	// LatestStart is set with an input. It is the highest Output.Start, OutputInterval.Start or OutputMove.At at any receiver.
 	LatestStart Mark `json:"latest_start,omitempty" cbor:"20,keyasint,omitempty"`
+	// TakeStarts is set with an input of a taker. It holds the Take.StartAt of its takes at all sites, in ascending order.
+	TakeStarts []Mark `json:"take_starts,omitempty" cbor:"31,keyasint,omitempty"`
 	// IsScheduled is set by the node before StartAt. The inputs then accept no message.
 	IsScheduled bool `json:"-"`
 	// IsBookedEnd is set by the node if it has set IsDeleted itself, at EndAt.
@@ -100,6 +102,8 @@ type Stream struct {
 	// number has cut in. ReplacedStreams lists the streams whose outputs pass to this one.
 	YieldsTo        uint32   `json:"-"`
 	ReplacedStreams []uint32 `json:"-"`
+	// CutStart is set by a gateway with ReplacedStreams. The stream cuts in when its source has announced that element of TakeStarts.
+	CutStart Mark `json:"-"`
 	// IsIdle is set by a gateway in place of an Output that is on demand, while no Take needs it. The gateway then does not subscribe.
 	IsIdle bool `json:"-"`
 }

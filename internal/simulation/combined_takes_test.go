@@ -1,17 +1,14 @@
 package simulation
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/simulation/oracle"
 )
 
@@ -127,6 +124,12 @@ func TestTakeSeedsThatFoundDefects(t *testing.T) {
 		"two gateways wait for each other":                               985,
 		"the owner airs after a restart":                                 707,
 		"a gateway that waits for its cut restores its partner":          517,
+		"a release reaches one gateway of a pair":                        1469,
+		"a failover delays the subscription of a taker":                  34,
+		"jitter between the gateways of a pair delays a cut":             50,
+		"a standby that receives the taker waits for its cut":            1000000040,
+		"a deleted merge publishes after its end":                        558,
+		"the next taker's source cannot reach the managers":              179,
 		"a silent owner delays the return":                               947,
 	} {
 		t.Run(defect, func(t *testing.T) {
@@ -134,29 +137,4 @@ func TestTakeSeedsThatFoundDefects(t *testing.T) {
 			runTakeSchedule(t, seed)
 		})
 	}
-}
-
-// runTakeScheduleWithKnownBug expects one breach, whose text begins with prefix.
-func runTakeScheduleWithKnownBug(t *testing.T, seed uint64, prefix string) {
-	t.Parallel()
-	runCombinedChannels(t, seed, func(p *process) {
-		p.markKnownBug = func(violations []oracle.Violation) []oracle.Violation {
-			var symptom error
-			if len(violations) > 0 && violations[0].BreachCount == 1 && strings.HasPrefix(violations[0].String(), prefix) {
-				symptom = errors.New(violations[0].String())
-				violations = violations[1:]
-			}
-			knownbug.ExpectFailure(t, "takes", symptom)
-			return violations
-		}
-		p.runRegionalSwitch()
-	})
-}
-
-func TestReleaseThatReachesOneGatewayOfAPairCausesNoPause(t *testing.T) {
-	runTakeScheduleWithKnownBug(t, 1469, "gap: g0:10008 got p1#")
-}
-
-func TestDeletedTakerWithTwoSourceGatewaysStaysOffAir(t *testing.T) {
-	runTakeScheduleWithKnownBug(t, 558, "interleaved: g1:10003 got p3#")
 }

@@ -176,3 +176,97 @@ func TestTakeContinuesAfterALateExtensionOfItsTaker(t *testing.T) {
 		})
 	}
 }
+
+// An SRT decoder stays connected only while one gateway sends the output of a pair.
+func TestOneGatewayOfAPairSendsEveryTake(t *testing.T) {
+	for _, latencyMs := range []float64{0, 300} {
+		for _, isDrainedBetween := range []bool{false, true} {
+			t.Run(fmt.Sprintf("latency_ms=%v,drain=%v", latencyMs, isDrainedBetween), func(t *testing.T) {
+				t.Parallel()
+				r := startRegion(t, regionOptions{eastCount: 8, hasPairs: true, networkLatencyMs: latencyMs, gameLatencyMs: latencyMs})
+				steadyAt := r.network.Elapsed()
+				r.takeAndRelease(1100 * time.Millisecond)
+				if isDrainedBetween { // The owner's lease moves while the taker has its returned outputs.
+					for _, id := range r.eastIDs {
+						submitRequest(t, r.network, admission.Drain{Target: id + "-a", AllowExposed: true})
+					}
+					r.network.Run(500 * time.Millisecond)
+					for _, id := range r.eastIDs {
+						submitRequest(t, r.network, admission.Undrain{Target: id + "-a"})
+					}
+					r.network.Run(100 * time.Millisecond)
+					steadyAt = r.network.Elapsed()
+				}
+				r.takeAndRelease(1503 * time.Millisecond)
+				r.takeAndRelease(2006 * time.Millisecond)
+				for _, id := range r.eastIDs {
+					r.checkOutput(id, maxTakePause, "network", "game", "network", "game", "network", "game", "network")
+					deliveries := r.outputs[id].Deliveries
+					for index, delivery := range deliveries[1:] {
+						if previous := deliveries[index]; previous.At > steadyAt && delivery.Gateway != previous.Gateway {
+							t.Errorf("%s got %v after %v, expected both from one gateway", id, delivery, previous)
+						}
+					}
+				}
+			})
+		}
+	}
+}
+
+// takeAndRelease lends the outputs of the east to the game for a second, and then runs for ownerTime.
+func (r *region) takeAndRelease(ownerTime time.Duration) {
+	r.sendRequest(newTake("game", "region=east"))
+	r.network.Run(time.Second)
+	r.sendRequest(admission.ReleaseStream{ID: "game"})
+	r.network.Run(ownerTime)
+}
+
+func TestGatewayThatHasMissedATakeStartsWithTheTaker(t *testing.T) {
+	for _, latencyMs := range []float64{0, 150} {
+		t.Run(fmt.Sprint("latency_ms=", latencyMs), func(t *testing.T) {
+			t.Parallel()
+			r := startRegion(t, regionOptions{eastCount: 4, networkLatencyMs: latencyMs, gameLatencyMs: latencyMs})
+			for _, id := range r.eastIDs {
+				r.network.Kill(id)
+			}
+			r.sendRequest(newTake("game", "region=east"))
+			r.network.Run(time.Second)
+			r.network.KillManager()
+			for _, id := range r.eastIDs {
+				r.outputs[id].Deliveries = nil
+				r.network.Restart(id, true)
+			}
+			r.network.Run(4 * time.Second)
+			r.checkEast("game")
+		})
+	}
+}
+
+func TestTakeOmitsTheBacklogOfAStalledSource(t *testing.T) {
+	for _, isBooked := range []bool{false, true} {
+		t.Run(fmt.Sprint("booked=", isBooked), func(t *testing.T) {
+			t.Parallel()
+			r := startRegion(t, regionOptions{eastCount: 2, networkLatencyMs: 150, gameLatencyMs: 150})
+			take, startAt := newTake("game", "region=east"), r.network.Elapsed()+2*time.Second
+			if isBooked {
+				take.Spec.StartAt = convertToWallClock(startAt)
+				r.sendRequest(take)
+			}
+			r.network.Run(startAt - r.network.Elapsed() - 700*time.Millisecond)
+			r.network.SetPaused("stadium", true)
+			r.network.Run(600 * time.Millisecond)
+			r.network.SetPaused("stadium", false)
+			r.network.Run(100 * time.Millisecond)
+			if !isBooked {
+				r.sendRequest(take)
+			}
+			r.network.Run(6 * time.Second)
+			for _, id := range r.eastIDs {
+				starts, _ := r.checkOutput(id, maxTakePause, "network", "game")
+				if first := starts[1]; first.Programme.SentAt[first.Index] < startAt-30*time.Millisecond {
+					t.Errorf("%s switched to %v, expected a message that was sent from %v on", id, first, startAt)
+				}
+			}
+		})
+	}
+}

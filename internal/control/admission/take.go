@@ -72,10 +72,14 @@ func (r TakeStream) decide(in Input) (Decision, error) {
 	if len(changes)+len(generations) == 0 {
 		return Decision{}, nil
 	}
+	starts := in.collectTakeStarts(draft)
+	draft.taker.TakeStarts = starts[r.ID]
 	changes = append(changes, state.StreamChange{ID: r.ID, Expected: stored.Version, Definition: &draft.taker.Definition, Add: generations})
 	if err := cmp.Or(in.Scope.NewRateCheck(in.Now, in.State).CheckChanges(in.State, changes), in.checkTakeChanges(r.ID, changes)); err != nil {
 		return Decision{}, err
 	}
+	delete(starts, r.ID)
+	changes = in.appendTakeStartChanges(changes, starts)
 	kind := api.EventStreamTaken
 	if r.Spec.StartAt.After(in.Now) {
 		kind = api.EventTakeBooked
@@ -142,6 +146,45 @@ func (r TakeStream) insertTakes(in Input, draft *takeDraft) error {
 		}
 	}
 	return nil
+}
+
+// collectTakeStarts returns the Definition.TakeStarts that each taker needs with draft, by its id.
+func (in Input) collectTakeStarts(draft takeDraft) map[string][]nodeapi.Mark {
+	current := in.selectAllTime().State
+	drafted := draft.listOwners()
+	starts := map[string][]nodeapi.Mark{}
+	for _, owner := range current.ListStreams() {
+		if index := slices.IndexFunc(drafted, func(next *state.Stream) bool { return next.ID == owner.ID }); index >= 0 {
+			owner = drafted[index]
+		}
+		for _, take := range owner.Takes {
+			if taker := current.FindTaker(take); taker != nil && !taker.IsDeleted && isLive(take, in.Now) {
+				starts[take.TakerID] = append(starts[take.TakerID], nodeapi.Mark(take.StartAt.UnixNano()))
+			}
+		}
+	}
+	for id, marks := range starts {
+		slices.Sort(marks)
+		starts[id] = slices.Compact(marks)
+	}
+	return starts
+}
+
+// appendTakeStartChanges appends a change for each taker that lacks one of its starts, because another take has divided its own.
+func (in Input) appendTakeStartChanges(changes []state.StreamChange, starts map[string][]nodeapi.Mark) []state.StreamChange {
+	for _, id := range slices.Sorted(maps.Keys(starts)) {
+		taker := in.selectAllTime().State.FindStream(id)
+		if !slices.ContainsFunc(starts[id], func(start nodeapi.Mark) bool { return !slices.Contains(taker.TakeStarts, start) }) {
+			continue
+		}
+		index := slices.IndexFunc(changes, func(change state.StreamChange) bool { return change.ID == id })
+		if index < 0 { // At another site it may be an owner that changes already.
+			index = len(changes)
+			changes = append(changes, state.StreamChange{ID: id, Expected: taker.Version, Definition: new(taker.Definition)})
+		}
+		changes[index].Definition.TakeStarts = starts[id]
+	}
+	return changes
 }
 
 // appendTakeChange appends the change to owner, unless the stored stream has the same takes.

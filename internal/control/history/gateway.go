@@ -129,6 +129,20 @@ func (g *gatewayHistory) getDelay(at int64) time.Duration {
 	return 0
 }
 
+// measureFirstBacklog returns by how much a first message that arrived at the given time was later than the latest ones of its span.
+func (g *gatewayHistory) measureFirstBacklog(arrivedAt int64) time.Duration {
+	count := g.countSpansBefore(arrivedAt)
+	if count == 0 {
+		return 0
+	}
+	span := g.spans[count-1]
+	backlog, isComparable := span.FirstIngest.ComputeAddedDelay(span.MarkIngest, time.Duration(span.OnAirAt-span.MarkAt))
+	if !isComparable || span.MarkAt == 0 || span.OnAirAt-int64(span.PlayoutDelay) > arrivedAt+lossTolerance {
+		return 0
+	}
+	return backlog
+}
+
 func (g *gatewayHistory) addSpans() {
 	var known, onAir, waiting, continued []interval
 	for index, span := range g.spans {

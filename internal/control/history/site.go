@@ -310,7 +310,16 @@ func (s *siteHistory) describeSegment(part segment) incident {
 	case part.Cause == api.CauseGatewayDown:
 		fault.target = part.gateway.id
 	default:
-		fault.target, fault.lostCount = part.gateway.findFailedLink(part.interval), estimateLoss(b.source.getMessageRate("", part.start), part.interval)
+		fault.target = part.gateway.findFailedLink(part.interval)
+		lost := part.interval
+		if backlog := part.gateway.measureFirstBacklog(part.end); backlog > plan.MaxGap {
+			lost.end -= int64(backlog)
+			if lost.getDuration() < plan.MaxGap {
+				fault.cause = api.CauseLate
+				break
+			}
+		}
+		fault.lostCount = estimateLoss(b.source.getMessageRate("", part.start), lost)
 	}
 	return fault
 }

@@ -3,6 +3,7 @@ package history
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -47,5 +48,33 @@ func TestGatewayOfAPairThatStopsDuringATakeLeavesTheOwnerAvailable(t *testing.T)
 	f.addStall("east-a", 40, 50)
 	if actual, expected := f.formatReport(), "56 0 0,"; !strings.HasPrefix(actual, expected) {
 		t.Errorf("got %q, expected the prefix %q", actual, expected)
+	}
+}
+
+func TestTakeWithoutAPathCountsOnlyTheMessagesThatNeverArrive(t *testing.T) {
+	for name, test := range map[string]struct {
+		// firstIngest is when the first message was ingested. It leaves the gateway at 30 s.
+		firstIngest       float64
+		expectedCause     api.Cause
+		expectedLostCount uint64
+	}{
+		"no backlog":      {30, api.CauseNetworkLoss, 1000},
+		"partial backlog": {26, api.CauseNetworkLoss, 600},
+		"whole backlog":   {20, api.CauseLate, 0},
+	} {
+		f := newStreamFixture(t, "east")
+		f.stream.OnDemandSites = []string{"east"}
+		f.stream.Takes = []takePeriod{{Site: "east", StartAt: f.getTime(20).UnixNano(), EndAt: f.getTime(100).UnixNano()}}
+		f.addVersion(1, f.stream)
+		f.addRecord("east", 0, 100, nodeapi.HistoryRecord{Kind: nodeapi.RecordRun})
+		f.addRecord("east", 20, 100, nodeapi.HistoryRecord{
+			Kind: nodeapi.RecordReceiverSpan, IsOpen: true, MessageRate: 100, OnAirAt: f.getTime(30).UnixNano(),
+			FirstIngest: nodeapi.IngestTime(test.firstIngest * 1e6), MarkIngest: 90e6, MarkAt: f.getTime(90).UnixNano(),
+		})
+		f.commit()
+		incidents := f.listHistories(Query{Now: time.Now(), MaxIncidentCount: 10})[0].Incidents
+		if len(incidents) != 1 || incidents[0].Cause != test.expectedCause || incidents[0].LostCount != test.expectedLostCount {
+			t.Errorf("%s: got %+v, expected one incident with cause %s and lost_count %d", name, incidents, test.expectedCause, test.expectedLostCount)
+		}
 	}
 }

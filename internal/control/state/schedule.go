@@ -174,6 +174,9 @@ func (s *State) completeOutput(entry *nodeapi.Stream, stream *Stream, node topol
 	}
 	if entry.Input != nil || entry.BackupInput != nil {
 		entry.LatestStart = stream.LatestStart
+		if len(stream.TakenSites) > 0 {
+			entry.TakeStarts = stream.TakeStarts
+		}
 	}
 	output := entry.Output
 	if output == nil {

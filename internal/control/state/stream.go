@@ -110,6 +110,8 @@ type Definition struct {
 	// stream is a taker, each with the Take.Links that its plans may use. Both are empty below cluster version 4.
 	Takes      []Take              `json:"takes,omitempty"`
 	TakenSites map[string][]string `json:"taken_sites,omitempty"`
+	// TakeStarts is nodeapi.Stream.TakeStarts. It applies only while TakenSites has a site.
+	TakeStarts []nodeapi.Mark `json:"take_starts,omitempty"`
 }
 
 // OutputIntervals holds the intervals that are not zero, by the key of api.StreamSpec.Outputs and then by URL.

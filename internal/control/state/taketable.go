@@ -27,7 +27,8 @@ func (s *Stream) addTakes(output *nodeapi.Output, gateway topology.NodeIndex, si
 
 // hasOtherTakes reports whether the stream's part in any take differs from that of previous.
 func (s *Stream) hasOtherTakes(previous *Stream) bool {
-	return !AreTakesEqual(s.Takes, previous.Takes) || !maps.EqualFunc(s.TakenSites, previous.TakenSites, slices.Equal)
+	return !AreTakesEqual(s.Takes, previous.Takes) || !maps.EqualFunc(s.TakenSites, previous.TakenSites, slices.Equal) ||
+		!slices.Equal(s.TakeStarts, previous.TakeStarts)
 }
 
 // ComputeBufferTime returns the longest time for which a gateway of the site holds a message of stream before its playout.

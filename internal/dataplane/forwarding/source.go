@@ -41,8 +41,9 @@ type source struct {
 	markerSerial uint64
 	keyNumber    uint8
 	keyExpiresAt monotime.Time
-	// accessEnd is the sequence after a packet that MarkAccessPoint has marked, or zero.
-	accessEnd uint64
+	// accessEnd is the sequence after a packet that MarkAccessPoint has marked, or zero. markedPoint describes that packet.
+	accessEnd   uint64
+	markedPoint wire.AccessPoint
 }
 
 // StartPublishing makes the node the origin of a new epoch. A stream with one source gateway does

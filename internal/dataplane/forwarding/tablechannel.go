@@ -27,7 +27,7 @@ type TableHandler interface {
 	HandleTableChannel(now monotime.Time, peerID string, isOpen bool)
 	// ReceiveTable passes the body of a Table frame, which is valid only during the call.
 	ReceiveTable(now monotime.Time, peerID string, body []byte)
-	// HandleUnknownDetour reports that a neighbour needs a detour on a generation that the table lacks.
+	// HandleUnknownDetour reports that a neighbour needs a detour on a generation, or the start of a take, that the table lacks.
 	HandleUnknownDetour()
 	// IsRevoked reports whether a node may not open a channel over a link that the table lacks.
 	IsRevoked(peerID string) bool

@@ -163,7 +163,7 @@ func (s *Stream) followEpoch(now monotime.Time, upstream *upstream, id wire.Pack
 	if isNewTerm && s.hasPosition(now) {
 		id.Sequence = 0 // the new term continues the old one, so the receivers need all of it
 	}
-	s.startEpoch(now, id)
+	s.startEpoch(now, s.findJoinPosition(now, id))
 	return true
 }
 

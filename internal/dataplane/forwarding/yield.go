@@ -10,8 +10,9 @@ import (
 )
 
 // The streams of a take share one reservation on a site's links, so its gateways receive only one of them. The stream that
-// gets the outputs decides the cut: at its next access point, or at once if it has none. A stream with nodeapi.Stream.YieldsTo
-// unsubscribes when that one has cut and has a position. Without an access point the two overlap by one round trip.
+// gets the outputs decides the cut: when its source has announced the start of the take, and then at its next access point
+// if it has any. A stream with nodeapi.Stream.YieldsTo unsubscribes when that one has cut and has a position.
+// Without an access point the two overlap by one round trip.
 
 // maxReplacedSilence is the silence of the stream that has the outputs after which its successor stops waiting for an access point.
 const maxReplacedSilence = plan.MaxGap / 2
@@ -24,6 +25,7 @@ type Cut struct {
 	AnnouncedAt monotime.Time
 	// WasReceived is set if the node already received the stream, for other outputs.
 	WasReceived bool
+	requestedAt monotime.Time
 }
 
 // yieldState is the part of a receiving Stream that a take uses.
@@ -49,11 +51,22 @@ func (s *Stream) SetEndedAtSource(now monotime.Time, hasEnded bool) {
 	}
 }
 
+// YieldAtOnce makes a stream with nodeapi.Stream.YieldsTo unsubscribe without waiting for the other one's cut.
+func (s *Stream) YieldAtOnce(now monotime.Time) {
+	s.isWanted = false
+	s.scheduleUpdate(now)
+}
+
 // HasYielded reports whether the node wants no packets of the stream.
 func (s *Stream) HasYielded() bool { return s.hasYielded }
 
 // IsCutPending reports whether the stream must replace another, and has yet to decide where.
 func (s *Stream) IsCutPending() bool { return s.cutRequestedAt != 0 }
+
+// AwaitsPicture reports whether the stream's pending cut may be at a random-access point.
+func (s *Stream) AwaitsPicture() bool {
+	return s.IsCutPending() && (s.access.latest.IsPicture || s.access.latest.From.Epoch == 0)
+}
 
 // GetCut returns the latest cut, which is zero before the first.
 func (s *Stream) GetCut() Cut { return s.cut }
@@ -74,6 +87,9 @@ func (s *Stream) updateYield(now monotime.Time) monotime.Time {
 	if !s.hasYielded && !s.entry.IsIdle && s.entry.YieldsTo == 0 && !s.IsCutPending() {
 		s.isWanted = true
 		return monotime.Never
+	}
+	if s.IsCutPending() {
+		s.awaitStart(now, int64(s.entry.CutStart))
 	}
 	if !s.knowsAccessPoint(now) { // A booked take then loses no time to the query.
 		s.queryAccessPoint(now)
@@ -102,12 +118,18 @@ func (s *Stream) decideCut(now monotime.Time) monotime.Time {
 		return monotime.Never
 	}
 	point, knownAt := s.access.latest, s.access.knownAt
-	waitEnd := knownAt.Add(nodeapi.MaxCutDelay)
-	if point.Epoch == 0 {
+	hasStarted := point.Start >= int64(s.entry.CutStart)
+	var waitEnd monotime.Time
+	switch {
+	case !hasStarted:
+		waitEnd = s.cutRequestedAt.Add(nodeapi.MaxCutDelay)
+	case point.From.Epoch == 0:
 		waitEnd = s.cutRequestedAt.Add(plan.MaxGap)
+	case point.IsPicture:
+		waitEnd = knownAt.Add(nodeapi.MaxCutDelay)
 	}
 	waitEnd = min(waitEnd, s.findReplacedArrival().Add(maxReplacedSilence))
-	isRecent := point.Epoch != 0 && now.Sub(knownAt) <= plan.MaxGap && !s.precedesYield(point)
+	isRecent := hasStarted && point.IsPicture && now.Sub(knownAt) <= plan.MaxGap && !s.precedesYield(point.From)
 	isDue := (isRecent && knownAt >= s.cutRequestedAt) || now >= waitEnd
 	// A gateway that feeds its partner cuts when that does, because the partner's table may be late.
 	switch {
@@ -120,14 +142,26 @@ func (s *Stream) decideCut(now monotime.Time) monotime.Time {
 	if !isDue {
 		return min(waitEnd, now.Add(accessQueryInterval))
 	}
+	s.cut = Cut{DecidedAt: now, WasReceived: s.isWanted || s.source != nil, requestedAt: s.cutRequestedAt}
 	s.cutRequestedAt = 0
-	s.cut = Cut{DecidedAt: now, WasReceived: s.isWanted || s.source != nil}
 	if isRecent {
-		s.cut.AccessPoint = point
+		s.cut.AccessPoint = point.From
 		s.cut.AnnouncedAt = knownAt
 	}
 	s.wakeReplacedStreams(now)
 	return monotime.Never
+}
+
+// findJoinPosition takes the first packet of an epoch that arrives. A failover may have delayed the subscription of a taker, which
+// then starts at the packet that has followed the start of its take. A gateway that has learned of the take too late joins at id.
+func (s *Stream) findJoinPosition(now monotime.Time, id wire.PacketID) wire.PacketID {
+	first, firstAt := s.access.first, s.access.firstAt
+	isStart := s.entry.CutStart != 0 && s.access.latest.Start >= int64(s.entry.CutStart) && !s.access.latest.IsPicture
+	isTimely := firstAt >= s.cut.requestedAt.Add(-plan.MaxLateness) && now.Sub(firstAt) <= plan.MaxGap
+	if s.epoch == 0 && isStart && isTimely && first.Epoch == id.Epoch && !s.precedesYield(first) {
+		id.Sequence = min(id.Sequence, first.Sequence)
+	}
+	return id
 }
 
 // reportCut tells the parents, of which only a gateway acts on it, that next has replaced s here. It returns when to repeat that.

@@ -63,6 +63,9 @@ func (r *Replica) receiveStatus(now monotime.Time, sender *neighbor, received *s
 	if r.installed.hasLink(sender.id) || r.own.getTable() == nil {
 		r.clock.addNeighborSample(now, received)
 	}
+	if received.HasSwitched && r.config.IsGateway && received.SenderTable.Compare(r.position) > 0 {
+		r.expediteFetch(now)
+	}
 	if received.Query != 0 {
 		sender.echo, sender.isStatusDue = received.Query, true
 	}
@@ -90,6 +93,7 @@ func (r *Replica) pollNeighbor(now monotime.Time, peer *neighbor) {
 		sent := &status{ReceiverTable: r.held[peer.id].getPosition(), Echo: peer.echo, IsLeaf: r.reachability.isLeaf, IsHeld: r.reachability.isHeld}
 		if r.config.IsGateway {
 			sent.CatchUpPosition = r.catchUpPosition
+			sent.HasSwitched = r.takes.changedAt != 0 && now.Sub(r.takes.changedAt) <= statusInterval
 		}
 		if r.canOfferOwnTable(peer.id) {
 			sent.SenderTable = r.position

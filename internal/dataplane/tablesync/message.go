@@ -32,6 +32,8 @@ type status struct {
 	IsHeld bool `cbor:"8,keyasint,omitempty"`
 	// CatchUpPosition is Replica.catchUpPosition.
 	CatchUpPosition nodeapi.Position `cbor:"9,keyasint,omitzero"`
+	// HasSwitched tells that a take has just started or ended. One gateway may feed the other, so neither can wait for its watch.
+	HasSwitched bool `cbor:"10,keyasint,omitempty"`
 }
 
 // request asks for chunks of an encoded nodeapi.SealedTable. All requests of one transfer refer to the same encoding.

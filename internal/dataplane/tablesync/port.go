@@ -29,7 +29,7 @@ const (
 	FrameReceived
 	// Interrupted means that the gateway was paused or cut off, so that it may have missed a change.
 	Interrupted
-	// UnknownDetour means that a failover waits for an entry which the table lacks.
+	// UnknownDetour means that a failover or a take waits for an entry which the table lacks.
 	UnknownDetour
 )
 

@@ -34,6 +34,7 @@ func (s *takeSchedule) rewriteEntries() map[uint32]*nodeapi.Stream {
 		switch {
 		case l.endedAt == monotime.Never:
 			replaceStream(l.owner, l.Stream, true)
+			editEntry(l.Stream).CutStart = max(editEntry(l.Stream).CutStart, l.cutStart)
 		case successor != l.Stream:
 			hasOtherLoan := s.findCurrentLoan(func(other *loan) bool { return other.Stream == l.Stream }) != nil
 			replaceStream(l.Stream, successor, s.entries[l.Stream].Output.IsOnDemand && !hasOtherLoan)

@@ -20,6 +20,8 @@ type takeSchedule struct {
 	loans []*loan
 	// isActive is false while no entry has a take or is on demand.
 	isActive bool
+	// changedAt is when a loan last started or ended.
+	changedAt monotime.Time
 }
 
 // loan is a take that has started at this gateway, and has not played out.
@@ -29,6 +31,8 @@ type loan struct {
 	owner uint32
 	// endedAt is monotime.Never while the take lasts.
 	endedAt monotime.Time
+	// cutStart is nodeapi.Stream.CutStart. It is zero if the loan has started too late to wait for that.
+	cutStart nodeapi.Mark
 }
 
 func (r *Replica) applyTakes(now monotime.Time) {
@@ -42,6 +46,11 @@ func (r *Replica) applyTakes(now monotime.Time) {
 	}
 	managerTime := r.clock.getTime(now)
 	r.output.Deadline = min(r.output.Deadline, s.updateLoans(now, managerTime))
+	if s.changedAt == now && r.output.Update != nil {
+		for _, peer := range r.neighbors {
+			peer.isStatusDue = true
+		}
+	}
 	update := cmp.Or(r.output.Update, &nodeapi.Update{Position: r.installed.position})
 	s.installRewritten(update, s.rewriteEntries())
 	if len(update.Streams) > 0 {
@@ -102,10 +111,16 @@ func (s *takeSchedule) updateLoans(now monotime.Time, managerTime time.Time) mon
 			delete(due, l.owner) // Consecutive takes by one stream need no cut.
 		} else {
 			l.endedAt = now
+			s.changedAt = now
 		}
 	}
 	for _, number := range slices.Sorted(maps.Keys(due)) {
-		s.loans = append(s.loans, &loan{Take: due[number], owner: number, endedAt: monotime.Never})
+		started := &loan{Take: due[number], owner: number, endedAt: monotime.Never}
+		if managerTime.Sub(started.StartAt).Abs() < nodeapi.MaxCutDelay {
+			started.cutStart = nodeapi.Mark(started.StartAt.UnixNano())
+		}
+		s.loans = append(s.loans, started)
+		s.changedAt = now
 	}
 	s.loans = slices.DeleteFunc(s.loans, func(l *loan) bool {
 		return s.entries[l.owner] == nil || s.entries[l.Stream] == nil || s.computeReturnTime(l) <= now

@@ -116,22 +116,7 @@ func (r *outputRules) mayAccept(s *Stream, sentAt time.Duration) bool {
 		}
 	}
 	startAt := max(s.Create.SentAt, s.StartAt) - tolerance - s.getMaxTransitTime()
-	// Such a source also sends its backlog later, and a site that switches meanwhile gets the rest of that, like every receiver.
-	if s.SwitchesAtReceiver && r.hasFault(interval{startAt, startAt}, func(f *Fault) bool {
-		return slices.Contains(s.Programme.Gateways, f.Gateway) && f.StartAt <= sentAt+tolerance
-	}) {
-		startAt = min(startAt, sentAt)
-	}
-	endAt = min(endAt, s.Delete.AnsweredAt)
-	return interval{startAt, endAt + tolerance + r.computeSwitchDelay(s, endAt)}.contains(sentAt)
-}
-
-// computeSwitchDelay returns how long a fault may delay a site's switch to or from s that is due at a time. That is as long as a failover.
-func (r *outputRules) computeSwitchDelay(s *Stream, at time.Duration) time.Duration {
-	if s.SwitchesAtReceiver && at != Never && r.hasFault(interval{at, at + maxGap}, func(*Fault) bool { return true }) {
-		return maxGap
-	}
-	return 0
+	return interval{startAt, min(endAt, s.Delete.AnsweredAt) + tolerance}.contains(sentAt)
 }
 
 // getMaxTransitTime returns by how much the sending of a message can precede the instant to which the stream's times apply.
@@ -184,7 +169,6 @@ func (r *outputRules) isOnAir(stream *Stream, at time.Duration) bool {
 	}
 	lifetime := interval{max(stream.StartAt, r.computeReadyTime(stream, stream.Create, ActivationTime)), min(endAt, stream.Delete.SentAt)}
 	lifetime.end -= stream.getMaxTransitTime()
-	lifetime.start += r.computeSwitchDelay(stream, lifetime.start)
 	return lifetime.contains(at) && !slices.ContainsFunc(stream.Blackouts, func(b *Blackout) bool {
 		return slices.Contains(b.Outputs, r.output) && interval{b.Stop.SentAt - r.maxDelay, r.computeReadyTime(stream, b.Resume, b.SetupTime)}.contains(at)
 	})

@@ -24,7 +24,7 @@ type contribution struct {
 	health   health.Monitor
 	// received holds messages and their arrivals until the next step, because a Sink must not publish.
 	received pipeline.HoldQueue[rtp.Origin]
-	// endDeadline is set while a booking that depends on the backup input waits for what that has received before its end.
+	// endDeadline is set while a stream that depends on the backup input waits for what that has received before its end.
 	endDeadline monotime.Time
 }
 
@@ -33,12 +33,12 @@ func (c *contribution) updateEnd(now monotime.Time) {
 	c.endDeadline = 0
 	owner := c.merge.selector.pipeline
 	isNeeded := owner.source != nil && owner.source.health.GetScore(now, true) == health.ScoreFailed
-	if owner.IsBookedEnd && isNeeded && c.forwarder != nil && c.merge.merger != nil {
+	if owner.HasEnded && isNeeded && c.forwarder != nil && c.merge.merger != nil {
 		c.endDeadline = now.Add(plan.MaxGap)
 	}
 }
 
-// hasMessages includes those that are still on their way to a booking that has ended.
+// hasMessages includes those that are still on their way to a stream that has ended.
 func (c *contribution) hasMessages() bool { return c.received.Len() > 0 || c.endDeadline != 0 }
 
 // sendEnd follows the last message of a stream that has ended.
@@ -67,7 +67,7 @@ func (c *contribution) configure(merge *mergePoint, mtu int) {
 func (c *contribution) send(now, arrival monotime.Time, message []byte) {
 	if c.packer != nil && now.Sub(arrival) < pipeline.MaxTimestampStep {
 		owner := c.merge.selector.pipeline
-		c.packer.SetMark(now, owner.marks.GetMark(arrival, owner.Env.Clock, &owner.Info))
+		c.packer.SetMark(now, owner.marks.GetMark(arrival, arrival, owner.Env.Clock, &owner.Info))
 		c.packer.Append(now, framing.NewTimestamp(arrival), message)
 	}
 }
@@ -103,7 +103,7 @@ func (c *contribution) Skip(monotime.Time, forwarding.Discontinuity) { c.unpacke
 // HandleMessage implements framing.Handler.
 func (c *contribution) HandleMessage(now monotime.Time, ingest framing.Timestamp, message []byte) {
 	if selector := c.merge.selector; selector.local.health.GetScore(now, true) != health.ScoreGood {
-		selector.pipeline.marks.RecordContribution(now, c.unpacker.GetMark())
+		selector.pipeline.marks.RecordContribution(now, selector.pipeline.Env.Clock, c.unpacker.GetMark())
 	}
 	if c.endDeadline != 0 && now.Add(-c.computeDelay(now, ingest)) < c.merge.selector.pipeline.EndedAt {
 		c.endDeadline = now.Add(plan.MaxGap)
@@ -112,6 +112,8 @@ func (c *contribution) HandleMessage(now monotime.Time, ingest framing.Timestamp
 			return // A backlog of this booking must not reach the receivers of the next one.
 		}
 		c = &next.contribution
+	} else if c.merge.selector.local.hasSignaledDeletion() {
+		return // The backup source has yet to learn of it. A receiver would take this message for an extension.
 	}
 	c.health.Record(now, message)
 	if local := c.merge.selector.local; local.health.GetScore(now, true) == health.ScoreFailed {

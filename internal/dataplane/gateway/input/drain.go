@@ -112,6 +112,10 @@ func (s *Source) signalStreamEnd(now monotime.Time) monotime.Time {
 	return s.endSignalAt
 }
 
+func (s *Source) hasSignaledDeletion() bool {
+	return s.pipeline.HasEnded && !s.pipeline.IsBookedEnd && s.endSignalAt != 0
+}
+
 // IsAwaitingSkew reports whether a deleted stream's lagging input may still repeat what the merge has
 // published. The managers wait for that, so that the next stream at its outputs does not send it again.
 func (p *Pipeline) IsAwaitingSkew(now monotime.Time) bool {

@@ -114,6 +114,7 @@ func (p *Pipeline) DiscardBacklogs(now monotime.Time) (discardCount int) {
 // Configure installs entry.
 func (p *Pipeline) Configure(now monotime.Time, entry *nodeapi.Stream) {
 	p.marks.Configure(now, p.Env.Clock, entry.LatestStart, p.getMaxInputLatency())
+	p.marks.TakeStarts = entry.TakeStarts
 	if entry.Input != nil {
 		if p.source == nil {
 			p.source = newSource(p, entry.MTU)

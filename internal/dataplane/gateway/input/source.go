@@ -280,10 +280,11 @@ func (s *Source) packRecord(record inputRecord, message []byte) {
 
 func (s *Source) appendRecord(record inputRecord, message []byte) {
 	s.packedArrival = record.arrival
-	s.packer.SetMark(s.now, s.pipeline.marks.GetMark(s.computeReceiveTime(record.arrival), s.env.Clock, &s.pipeline.Info))
+	mark := s.pipeline.marks.GetMark(s.computeReceiveTime(record.arrival), record.arrival, s.env.Clock, &s.pipeline.Info)
+	s.packer.SetMark(s.now, mark)
 	if ingest := framing.NewTimestamp(record.arrival) + s.clockOffset; record.signal == 0 {
-		if mpegts.HasInPoint(message) {
-			s.forwarder.MarkAccessPoint()
+		if isPicture := mpegts.HasInPoint(message); isPicture || mark != 0 {
+			s.forwarder.MarkAccessPoint(s.now, mark, isPicture)
 		}
 		s.packer.Append(s.now, ingest, message)
 	} else {

@@ -48,7 +48,6 @@ type Receiver struct {
 	start     nodeapi.Mark
 	resumedAt monotime.Time
 	marks     pipeline.MarkReader
-	loanStart loanStart
 	// onlyFlushes is set while a step has no playout to release and no output to open.
 	onlyFlushes bool
 	// openOutputs holds the handles of the open directOutputs. It starts in
@@ -101,6 +100,10 @@ func (r *Receiver) Configure(now monotime.Time, entry *nodeapi.Stream) {
 	r.info.Mode = entry.Output.Mode
 	r.info.Position = &r.position
 	r.configureOutputs(now, r.keepTransferredURLs(now, entry.Output), entry.Partner)
+	if entry.YieldsTo != 0 && r.position.Epoch == 0 && r.env.IsHeld { // The table from the disk has lacked the take.
+		r.held = pipeline.HoldQueue[heldRecord]{}
+		r.forwarder.YieldAtOnce(now)
+	}
 	r.Recorder.Configure(now, r.env.Options.History, entry, recording.Restart{IsResumed: r.isResumed, HasMessages: r.playout.Len() > 0})
 	if entry.Input != nil && r.stream.IsOnAir() && r.env.IsInFirstTable(entry) { // the engine reports a restart only to the other sites
 		r.notifyOutputs(now, driver.EventSourceRestart)
@@ -148,7 +151,6 @@ func (r *Receiver) configureIntervals(now monotime.Time, entry *nodeapi.Output) 
 	for _, output := range r.ListOutputs() {
 		interval := entry.Intervals[output.URL]
 		output.configureLoan(interval)
-		r.loanStart.configure(now, r.env, interval)
 		output.start = max(entry.Start, interval.Start)
 		isEmpty := !r.stream.EndAt.IsZero() && r.stream.EndAt.UnixNano() < int64(output.start)
 		output.IsOver = r.stream.HasEnded && (output.IsOver || r.drain.isComplete || isEmpty)
@@ -306,7 +308,6 @@ func (r *Receiver) HandleMessage(now monotime.Time, ingest framing.Timestamp, me
 	}
 	r.drain.hasEndSignal = false
 	r.marks.Observe(now, r.position.Epoch, ingest, r.unpacker.GetMark(), r.env.Clock, r.info)
-	r.loanStart.raiseMark(&r.marks)
 	if r.isSuspended || r.marks.Mark < r.start || r.precedesResumption(now) {
 		r.reportWithheldMessage(now)
 		return

@@ -229,9 +229,11 @@ func (s *siteOutputs) followPartner() {
 
 func (s *siteOutputs) discardSent(now monotime.Time) {
 	hasPartnerSent := false
+	// The two gateways stop receiving a stream at different packets, so the holder may never pass the last ones of this queue.
+	isObsolete := s.receiver.forwarder.HasYielded() && s.isTaken()
 	s.queue.DiscardWhile(func(header playout.Header, dueAt monotime.Time) bool {
 		position := header.Position
-		if header.Mark < s.firstMark && !s.timeline.Covers(s.sentThrough, position) {
+		if (isObsolete || header.Mark < s.firstMark) && !s.timeline.Covers(s.sentThrough, position) {
 			s.sentThrough = position
 		}
 		if s.timeline.Covers(s.sentThrough, position) {
@@ -273,6 +275,11 @@ func (s *siteOutputs) findHolder() *siteOutputs {
 		if output.Holder != nil {
 			return output.Holder.Owner.site
 		}
+		for _, rival := range output.Rivals { // A taker that has returned the output may take it again.
+			if output.hasReturned && rival.Access == schedule.AccessGranted && output.SharesAddress(rival) {
+				return rival.Owner.site
+			}
+		}
 	}
 	return nil
 }
@@ -289,7 +296,7 @@ func (s *siteOutputs) findLeader() *siteOutputs {
 
 func (s *siteOutputs) getRank(now monotime.Time) lease.Rank {
 	switch leader := s.findLeader(); {
-	case (!s.isSending || !s.lease.IsHolder()) && (!s.isComplete() || s.isBehindHolder(now)):
+	case (!s.isSending || !s.lease.IsHolder()) && !s.hasOnlyReturnedOutputs() && (!s.isComplete() || s.isBehindHolder(now)):
 		return pipeline.RankUnready
 	case leader != nil && leader.isHeldByPartner():
 		return pipeline.RankImpaired

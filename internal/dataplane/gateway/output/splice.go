@@ -1,10 +1,9 @@
 package output
 
 import (
-	"time"
+	"slices"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/pipeline"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/playout"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/schedule"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
@@ -56,26 +55,6 @@ func (o *Interval) configureLoan(interval nodeapi.OutputInterval) {
 	}
 }
 
-// loanStart gives the messages the mark of a take's start, which the source does not know. A backlog from before the take gets none.
-type loanStart struct {
-	mark nodeapi.Mark
-	// arrivalAt is the earliest time at which a message with mark may have been due at this gateway.
-	arrivalAt monotime.Time
-}
-
-func (s *loanStart) configure(now monotime.Time, env *pipeline.Environment, interval nodeapi.OutputInterval) {
-	if interval.Loan != nodeapi.LoanNone && interval.Start > s.mark {
-		s.mark = interval.Start
-		s.arrivalAt = min(now, env.Clock.ConvertToLocal(now, time.Unix(0, int64(s.mark))))
-	}
-}
-
-func (s *loanStart) raiseMark(marks *pipeline.MarkReader) {
-	if marks.Mark < s.mark && marks.UndelayedArrival >= s.arrivalAt.Add(-plan.MaxLateness) {
-		marks.Mark = s.mark
-	}
-}
-
 // cancelCut makes o pending again, for the next take of its stream.
 func (o *Interval) cancelCut() {
 	o.CutRank = 0
@@ -88,6 +67,13 @@ func (o *Interval) cancelCut() {
 // followCut runs before the playout buffer releases the messages of a step.
 func (r *Receiver) followCut(now monotime.Time) {
 	cut := r.forwarder.GetCut()
+	if r.forwarder.IsCutPending() && !r.forwarder.AwaitsPicture() { // A stream that the gateway receives already needs only the mark.
+		for _, output := range r.ListOutputs() {
+			if r.marks.Mark >= output.start {
+				output.startAt = 0
+			}
+		}
+	}
 	if cut.DecidedAt == r.followedCutAt || r.forwarder.IsCutPending() {
 		return
 	}
@@ -183,13 +169,14 @@ func (r *Receiver) returnLoans(now monotime.Time, outputs []*Interval) monotime.
 	return deadline
 }
 
-// followRivalCuts reports whether each other stream at the address of o has followed its cut, if it has one to make.
+// followRivalCuts reports whether each other stream at the address of o has followed its cut, if that may be at a random-access point.
 func (o *Interval) followRivalCuts(now monotime.Time) (areFollowed bool) {
 	areFollowed = true
 	for _, rival := range o.Rivals {
 		if r := rival.Owner.receiver; !rival.IsOver {
 			r.followCut(now)
-			areFollowed = areFollowed && !r.forwarder.IsCutPending() && r.forwarder.GetCut().DecidedAt == r.followedCutAt
+			isFollowed := r.forwarder.IsCutPending() || r.forwarder.GetCut().DecidedAt == r.followedCutAt
+			areFollowed = areFollowed && isFollowed && !r.forwarder.AwaitsPicture()
 		}
 	}
 	return areFollowed
@@ -205,6 +192,16 @@ func (s *siteOutputs) getPartnerProgress() (hasCut, hasReturned bool) {
 }
 
 func hasReturned(output *Interval) bool { return output.hasReturned }
+
+// hasOnlyReturnedOutputs reports whether s has nothing to send until its stream takes the outputs again.
+func (s *siteOutputs) hasOnlyReturnedOutputs() bool {
+	return len(s.outputs) > 0 && !slices.ContainsFunc(s.outputs, func(output *Interval) bool { return !output.hasReturned })
+}
+
+// isTaken reports whether takes have all the outputs of s.
+func (s *siteOutputs) isTaken() bool {
+	return !slices.ContainsFunc(s.outputs, func(output *Interval) bool { return output.FindTaker() == nil })
+}
 
 // spliceMessages returns what the points of o leave of messages, which it does not modify.
 func (o *Interval) spliceMessages(now monotime.Time, messages []playout.Message) (spliced []playout.Message) {

@@ -1,6 +1,8 @@
 package pipeline
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -50,6 +52,9 @@ type MarkWriter struct {
 	// contributedAt is the latest arrival in RecordContribution.
 	contributedAt monotime.Time
 	isConfigured  bool
+	// TakeStarts is nodeapi.Stream.TakeStarts. A message that arrives before takesCertainAt may precede the latest one that is due.
+	TakeStarts     []nodeapi.Mark
+	takesCertainAt monotime.Time
 }
 
 type knownStart struct {
@@ -74,14 +79,39 @@ func (w *MarkWriter) Configure(now monotime.Time, clock managerClock, start node
 }
 
 // RecordContribution takes a message of a backup source on which the stream depends. Only its mark tells whether it follows a start.
-func (w *MarkWriter) RecordContribution(arrival monotime.Time, mark nodeapi.Mark) {
+func (w *MarkWriter) RecordContribution(arrival monotime.Time, clock managerClock, mark nodeapi.Mark) {
+	if mark < w.findTakeStart(arrival, clock) {
+		w.takesCertainAt = arrival + 1
+	}
 	if w.contributedAt = arrival; mark < w.start {
 		w.CertainAt, w.earlier = arrival+1, nil
 	}
 }
 
-// GetMark returns zero for a message that needs no mark.
-func (w *MarkWriter) GetMark(arrival monotime.Time, clock managerClock, info *driver.StreamInfo) nodeapi.Mark {
+// findTakeStart returns the latest start of a take that is due at arrival, or zero.
+func (w *MarkWriter) findTakeStart(arrival monotime.Time, clock managerClock) nodeapi.Mark {
+	if len(w.TakeStarts) == 0 || clock.Origin.IsZero() {
+		return 0
+	}
+	dueCount, _ := slices.BinarySearch(w.TakeStarts, clock.limitMark(math.MaxInt64, arrival)+1)
+	if dueCount == 0 {
+		return 0
+	}
+	return w.TakeStarts[dueCount-1]
+}
+
+// GetMark returns zero for a message that needs no mark. A BufferingInput has received it at receivedAt, and passed
+// it on at arrival. A take does not wait for that latency, and it starts on the source's copy of the managers' time.
+func (w *MarkWriter) GetMark(receivedAt, arrival monotime.Time, clock managerClock, info *driver.StreamInfo) nodeapi.Mark {
+	start := w.findTakeStart(arrival, clock)
+	isCertain := receivedAt >= w.CertainAt && arrival >= w.takesCertainAt
+	if start > w.start && isCertain && clock.limitMark(start, arrival.Add(-ComputeMaxAge(info)-nodeapi.MaxClockError)) < start {
+		return start
+	}
+	return w.getOutputMark(receivedAt, clock, info)
+}
+
+func (w *MarkWriter) getOutputMark(arrival monotime.Time, clock managerClock, info *driver.StreamInfo) nodeapi.Mark {
 	known := w.knownStart
 	for index := len(w.earlier) - 1; index >= 0 && arrival < known.CertainAt; index-- {
 		known = w.earlier[index]
