@@ -80,13 +80,14 @@ A worker that waits for the timer itself, and so keeps its stack, gave 0.52, 0.5
 ## Moves at cluster version 3
 
 Measured with tables 20 ms apart and a latency of 500 ms, a move to or from the site's key lost or repeated those 20 ms in 6 of 16 orders. A move straight to the partner's key lost 485 to 525 ms,
-because the first gateway dropped its buffer. That move now has a start at the partner, in the table format of `dbaeebd`, and the first gateway sends up to it. It is exact unless the partner's table is later than the source's.
+because the first gateway dropped its buffer.
 
-| Option for the rest | Verdict |
+| Option | Verdict |
 | --- | --- |
 | Restore the query and the deferred move | About 500 lines for the duration of one upgrade, with the restart faults that this design removed |
 | Record the move once every node is upgraded | After a rollback, the two gateways would send the output under different leases |
-| Refuse the move | It breaks a documented command, and an old leader would still accept it |
+| A start at the partner, up to which the first gateway sends | Built first, and removed. It covered only the move between two gateways' keys, only if the partner's table preceded the source's, and only with upgraded managers |
+| Refuse the move on air until `raise-version` | Chosen. A refusal that names its remedy is better than an unreported loss. A leader of `dbaeebd` still accepts the move, which is a known issue |
 
 ## Size
 

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"hash/crc32"
 	"maps"
 	"slices"
@@ -20,6 +21,27 @@ func (in Input) listSiteKeys(key string) []string {
 // listKeysWithURL returns the keys at the site of key under which stream has url.
 func (in Input) listKeysWithURL(stream *state.Stream, key, url string) []string {
 	return slices.DeleteFunc(in.listSiteKeys(key), func(other string) bool { return !slices.Contains(stream.Spec.Outputs[other], url) })
+}
+
+// checkMoveVersion refuses a move of an output that is on air between the keys of a pair, if the tables cannot have a nodeapi.OutputMove.
+// Each gateway would cut when its own table arrives, so the time between the two tables would be lost or repeated.
+func (in Input) checkMoveVersion(previous, stream *state.Stream) error {
+	if in.State.HasClusterVersion(nodeapi.ClusterVersion4) || !in.mayBeOnAir(previous) {
+		return nil
+	}
+	servedSites := intersectIDs(listServedSites(previous), listServedSites(stream))
+	for _, key := range slices.Sorted(maps.Keys(stream.Spec.Outputs)) {
+		if !slices.Contains(servedSites, findSiteID(in.State.Graph(), key)) {
+			continue
+		}
+		for _, url := range subtractIDs(stream.Spec.Outputs[key], previous.Spec.Outputs[key]) {
+			if leftKeys := subtractIDs(in.listKeysWithURL(previous, key, url), in.listKeysWithURL(stream, key, url)); len(leftKeys) > 0 {
+				feature := fmt.Sprintf("moving the output %s from the key %s to %s on air", endpoint.Redact(url), leftKeys[0], key)
+				return in.RequireClusterVersion(nodeapi.ClusterVersion4, feature)
+			}
+		}
+	}
+	return nil
 }
 
 // recordMoves sets the nodeapi.OutputMove of each output of stream, the next version of previous. now is the time of the update.

@@ -1,7 +1,9 @@
 package admission_test
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -77,14 +79,22 @@ func TestURLUnderTheKeysOfBothGatewaysHasNoLease(t *testing.T) {
 	}
 }
 
-func TestMoveNeedsClusterVersion4(t *testing.T) {
+func TestMoveOnAirNeedsClusterVersion4(t *testing.T) {
 	c := newMoveCluster(t, nodeapi.ClusterVersion3, movedURL)
-	a, b := c.setOutputs(map[string]api.URLList{"east-a": {movedURL}, "east-b": {}})
-	interval := a.Output.Intervals[movedURL]
-	if a.Partner != nil || interval != (nodeapi.OutputInterval{Start: interval.Start}) || len(b.Output.Intervals) != 1 || len(b.Output.PartnerURLs) > 0 {
-		t.Errorf("the gateways have %+v and %+v, expected nothing that an earlier release would misread", a.Output, b.Output)
+	previousKey := "east-b"
+	for _, key := range []string{"east-a", "east", "east-b"} {
+		move := map[string]api.URLList{key: {movedURL}, previousKey: {}}
+		err := c.submitRequest(admission.UpdateStream{ID: "news", Patch: api.StreamPatch{Outputs: move}})
+		expected := fmt.Sprintf("from the key %s to %s on air needs cluster version 4", previousKey, key)
+		if !api.IsProblem(err, api.ProblemRefused) || !strings.Contains(err.Error(), expected) {
+			t.Errorf("the move to %s returned %v, expected a refusal with %q", key, err, expected)
+		}
+		c.mustSubmit(admission.UpdateStream{ID: "news", Patch: api.StreamPatch{SuspendReceivers: []string{"east"}}})
+		if a, b := c.setOutputs(move); a.Output.Intervals[movedURL].Move.LeaseID+b.Output.Intervals[movedURL].Move.LeaseID != 0 {
+			t.Errorf("the gateways have %+v and %+v, expected no move, which an earlier release would misread", a.Output, b.Output)
+		}
+		c.mustSubmit(admission.UpdateStream{ID: "news", Patch: api.StreamPatch{ResumeReceivers: []string{"east"}}})
+		previousKey = key
 	}
-	if start := c.BuildTable("west-a").Streams[0].LatestStart; start == 0 || interval.Start != start || b.Output.GetPartnerStart(movedURL) != start {
-		t.Errorf("the gateways have %+v and %+v, expected the start %d at both", a.Output, b.Output, start)
-	}
+	c.setOutputs(map[string]api.URLList{"east-a": {"udp://192.0.2.9:6002"}, "east-b": {}})
 }

@@ -70,6 +70,9 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 	if stream.OutputTemplate != previous.OutputTemplate {
 		changes = append(changes, "changed the output template")
 	}
+	if err := in.checkMoveVersion(previous, stream); err != nil {
+		return Decision{}, err
+	}
 	in.startIntervals(previous, stream)
 	displacedIDs, draining, err := in.claimAddresses(stream, r.TakeOutputs, r.Patch)
 	if err != nil {

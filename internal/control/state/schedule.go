@@ -199,11 +199,6 @@ func (s *State) completeOutput(entry *nodeapi.Stream, stream *Stream, node topol
 func (s *State) addMoves(entry *nodeapi.Stream, stream *Stream, gateway topology.NodeIndex) {
 	output := entry.Output
 	partner, isPaired := s.graph.FindPartner(gateway)
-	if isPaired && s.HasClusterVersion(nodeapi.ClusterVersion3) && !s.HasClusterVersion(nodeapi.ClusterVersion4) {
-		for _, url := range GetOwnOutputs(s.graph, stream, partner) {
-			output.SetPartnerStart(url, stream.OutputIntervals[s.graph.NodeID(partner)][url].Start)
-		}
-	}
 	isLeased := isPaired && entry.Input == nil && stream.Base().Plan.IncludesNode(partner)
 	if isLeased {
 		partnerID := s.graph.NodeID(partner)

@@ -30,7 +30,6 @@ type Interval struct {
 	isAddedOnAir bool
 	takeTimer
 	loanState
-	transfer transfer
 	// site is set for an output under a lease.
 	site *siteOutputs
 	// mayPartnerSend is set for an output of the whole site, unless this gateway is known to be its only sender.

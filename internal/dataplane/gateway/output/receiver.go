@@ -99,7 +99,7 @@ func NewReceiver(now monotime.Time, owner *pipeline.Stream, set *Set, publishedC
 func (r *Receiver) Configure(now monotime.Time, entry *nodeapi.Stream) {
 	r.info.Mode = entry.Output.Mode
 	r.info.Position = &r.position
-	r.configureOutputs(now, r.keepTransferredURLs(now, entry.Output), entry.Partner)
+	r.configureOutputs(now, entry.Output, entry.Partner)
 	if entry.YieldsTo != 0 && r.position.Epoch == 0 && r.env.IsHeld { // The table from the disk has lacked the take.
 		r.held = pipeline.HoldQueue[heldRecord]{}
 		r.forwarder.YieldAtOnce(now)
@@ -156,7 +156,7 @@ func (r *Receiver) configureIntervals(now monotime.Time, entry *nodeapi.Output) 
 		output.IsOver = r.stream.HasEnded && (output.IsOver || r.drain.isComplete || isEmpty)
 		output.IsOver = output.IsOver || output.isIdle()
 		output.takenAt = interval.TakenAt
-		r.marks.LatestStart = max(r.marks.LatestStart, output.start, interval.Move.At, output.transfer.partnerStart)
+		r.marks.LatestStart = max(r.marks.LatestStart, output.start, interval.Move.At)
 		r.configureTake(now, output, interval.GetRank(), entry.Latency)
 	}
 }
@@ -408,11 +408,7 @@ func (r *Receiver) step(now monotime.Time) (deadline monotime.Time) {
 	}
 	deadline = min(deadline, r.cutTakes(now, r.timedOutputs, len(r.batch) > 0))
 	for _, output := range r.timedOutputs {
-		if output.transfer.partnerStart != 0 {
-			deadline = min(deadline, r.writeTransferredBatch(now, output, r.batch))
-		} else {
-			deadline = min(deadline, r.writeBatch(now, output, r.batch))
-		}
+		deadline = min(deadline, r.writeBatch(now, output, r.batch))
 	}
 	for _, output := range r.directOutputs {
 		deadline = min(deadline, r.writeBatch(now, output, nil))

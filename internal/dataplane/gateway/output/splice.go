@@ -29,7 +29,7 @@ type loanState struct {
 	startAt monotime.Time
 	// returnAt is when a lent interval ends. It is zero until the cut of its successor is known.
 	returnAt monotime.Time
-	// hasReturned is set from then on, and also from the end of a transfer.
+	// hasReturned is set from then on.
 	hasReturned bool
 	// Each point applies until its time. outEpoch is that of the messages that outPoint has scanned.
 	inPoint                 *mpegts.InPoint

@@ -9,7 +9,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
-// setKeyAtVersion3 is setOutputKey without a nodeapi.OutputMove. start is that of the output under its new key.
+// setKeyAtVersion3 is setOutputKey without a nodeapi.OutputMove, as a leader of dbaeebd commits it. start is that of the output under its new key.
 func (n *network) setKeyAtVersion3(id string, original nodeapi.Stream, key string, otherSiteURLs []string, start nodeapi.Mark) {
 	editOutput(&original, func(output *nodeapi.Output) {
 		output.URLs, output.SiteURLs = nil, otherSiteURLs
@@ -20,8 +20,6 @@ func (n *network) setKeyAtVersion3(id string, original nodeapi.Stream, key strin
 		case id:
 			output.URLs = []string{siteURL}
 			output.Intervals[siteURL] = nodeapi.OutputInterval{Start: start}
-		default:
-			output.SetPartnerStart(siteURL, start)
 		}
 		if len(output.URLs)+len(output.SiteURLs) == 0 {
 			output.Latency = 0
@@ -59,21 +57,9 @@ func moveAtVersion3(t *testing.T, keys [2]string, otherSiteURLs []string, ids ..
 	return n, n.finish()
 }
 
-func TestMoveToThePartnerBelowClusterVersion4KeepsThePlayoutBuffer(t *testing.T) {
-	for _, otherSiteURLs := range [][]string{nil, {"udp://127.0.0.1:6012"}} {
-		for _, ids := range [][]string{{"a", "b", "s"}, {"b", "s", "a"}} {
-			t.Run(fmt.Sprintf("order of the tables %v, other outputs %d", ids, len(otherSiteURLs)), func(t *testing.T) {
-				t.Parallel()
-				n, packetCount := moveAtVersion3(t, [2]string{"a", "b"}, otherSiteURLs, ids...)
-				n.expectReception(siteURL, packetCount, reception{ssrcs: "1"}, 20*time.Millisecond)
-			})
-		}
-	}
-}
-
-func TestMoveBelowClusterVersion4IsExactWithALateTable(t *testing.T) {
-	const maxLostCount = 10 // the 40 ms by which the last table follows the first
-	for _, from := range []string{"site", "a"} {
+func TestMoveThatAnEarlierLeaderAcceptsIsExact(t *testing.T) {
+	// The last table follows the first by 40 ms. A gateway that loses its own output also drops its playout buffer.
+	for from, maxLostCount := range map[string]int{"site": 10, "a": 10 + int(networkLatency/packetInterval)} {
 		t.Run(from, func(t *testing.T) {
 			t.Parallel()
 			n, packetCount := moveAtVersion3(t, [2]string{from, "b"}, nil, "s", "a", "b")
