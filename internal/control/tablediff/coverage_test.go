@@ -20,6 +20,7 @@ var exemptFields = map[string]string{
 	".Streams.YieldsTo":               "set by the node",
 	".Streams.ReplacedStreams":        "set by the node",
 	".Streams.IsIdle":                 "set by the node",
+	".Streams.CutStart":               "set by the node",
 	".Streams.Routes":                 "identified by Generation",
 	".Streams.ContributionRoutes":     "identified by Generation",
 	".Streams.LatestStart":            "a mark in the past",

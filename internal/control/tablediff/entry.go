@@ -69,7 +69,6 @@ func getSelectedRole(selection *nodeapi.SourceSelection) api.InputName {
 // that have been sent. Any other field, including one that is added later, is compared by listChangedFields.
 func omitDescribedFields(entry nodeapi.Stream) nodeapi.Stream {
 	entry.Number, entry.RateBps, entry.StartAt, entry.EndAt, entry.LatestStart = 0, 0, time.Time{}, time.Time{}, 0
-	entry.TakeStarts = nil
 	entry.Routes, entry.ContributionRoutes = nil, nil // A generation's number identifies its route.
 	for _, input := range []**nodeapi.Input{&entry.Input, &entry.BackupInput} {
 		var rest nodeapi.Input
