@@ -99,11 +99,11 @@ func (s *siteOutputs) isHolderStalled(now monotime.Time) bool {
 
 // getPlayoutStart returns the position just ahead of the playout buffer, or zero if that is empty.
 func (r *Receiver) getPlayoutStart() streampos.Position {
-	first, _ := r.playout.FindFirstMessage(0)
-	if first.Epoch != 0 {
-		first.Offset--
+	for first := range r.playout.IterateMessages() {
+		first.Position.Offset--
+		return first.Position
 	}
-	return first
+	return streampos.Position{}
 }
 
 // isPartnerUnawareOfProgress reports whether the partner has claimed its rank before it got any claim of the holder.

@@ -217,16 +217,6 @@ func (b *Buffer) computePlayoutTime(entry timing) monotime.Time {
 	return min(entry.ingestedAt.Add(entry.clock.offset+b.latency), entry.arrivedAt.Add(2*b.latency))
 }
 
-// FindFirstMessage returns the position and the playout time of the oldest message whose mark is at least start, or zero and monotime.Never.
-func (b *Buffer) FindFirstMessage(start nodeapi.Mark) (streampos.Position, monotime.Time) {
-	for entry := range b.queue.All() {
-		if entry.header.Mark >= start {
-			return entry.header.Position, b.computePlayoutTime(entry)
-		}
-	}
-	return streampos.Position{}, monotime.Never
-}
-
 // IterateMessages yields each stored message, without a Pin, and its playout time.
 func (b *Buffer) IterateMessages() iter.Seq2[Message, monotime.Time] {
 	return func(yield func(Message, monotime.Time) bool) {
