@@ -130,6 +130,7 @@ func TestTakeSeedsThatFoundDefects(t *testing.T) {
 		"a standby that receives the taker waits for its cut":            1000000040,
 		"a deleted merge publishes after its end":                        558,
 		"the next taker's source cannot reach the managers":              179,
+		"the owner's source restarts during a take":                      5190,
 		"a silent owner delays the return":                               947,
 	} {
 		t.Run(defect, func(t *testing.T) {

@@ -85,7 +85,7 @@ func (o *output) start(now monotime.Time, sequence uint64, previous wire.Epoch) 
 		o.sink.Skip(now, Discontinuity{Reason: ReasonNewTerm})
 	case previous != 0:
 		o.sink.Skip(now, Discontinuity{Reason: ReasonNewEpoch})
-	case sequence > 0:
+	case sequence > 0 || o.stream.yieldedAt.Epoch != 0: // The source may have restarted during a take.
 		o.sink.Skip(now, Discontinuity{Reason: ReasonJoined})
 	}
 }

@@ -75,7 +75,7 @@ type Stream struct {
 	StartAt, EndAt time.Duration
 	TakesOutputs   bool
 	// SwitchesAtReceiver is set for a take by a running stream. Create and Delete are then the take and its release,
-	// and they and the booked times apply to when a message arrives at the site.
+	// and its end applies to when a message arrives at the site.
 	SwitchesAtReceiver bool
 	// MaxLatency is the highest latency in any answer.
 	MaxLatency time.Duration

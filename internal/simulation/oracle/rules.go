@@ -115,11 +115,11 @@ func (r *outputRules) mayAccept(s *Stream, sentAt time.Duration) bool {
 			endAt = change.EndAt
 		}
 	}
-	startAt := max(s.Create.SentAt, s.StartAt) - tolerance - s.getMaxTransitTime()
+	startAt := max(s.Create.SentAt, s.StartAt) - tolerance
 	return interval{startAt, min(endAt, s.Delete.AnsweredAt) + tolerance}.contains(sentAt)
 }
 
-// getMaxTransitTime returns by how much the sending of a message can precede the instant to which the stream's times apply.
+// getMaxTransitTime returns by how much the sending of a message can precede the instant to which the stream's end applies.
 func (s *Stream) getMaxTransitTime() time.Duration {
 	if s.SwitchesAtReceiver {
 		return maxGap
