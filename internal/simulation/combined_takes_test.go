@@ -131,6 +131,7 @@ func TestTakeSeedsThatFoundDefects(t *testing.T) {
 		"a deleted merge publishes after its end":                        558,
 		"the next taker's source cannot reach the managers":              179,
 		"the owner's source restarts during a take":                      5190,
+		"an output that is lent after the cut waits for another":         5064,
 		"a silent owner delays the return":                               947,
 	} {
 		t.Run(defect, func(t *testing.T) {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
+	"github.com/palomar-broadcast/treecast/internal/simulation/oracle"
 )
 
 // runRegions runs test for single gateways and for pairs, at a low and a high latency.
@@ -269,4 +271,21 @@ func TestTakeOmitsTheBacklogOfAStalledSource(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTakerGetsAnOutputThatIsAddedDuringItsTake(t *testing.T) {
+	runRegions(t, func(r *region) {
+		const port = 7000
+		r.sendRequest(newTake("game", "region=east"))
+		r.network.Run(2 * time.Second)
+		r.outputs["added"] = &oracle.Output{Name: "added"}
+		r.equipment.Decoders[port] = r.outputs["added"]
+		urls := append(slices.Clone(r.network.State().FindStream("network").Spec.Outputs["east0"]), fmt.Sprint("udp://127.0.0.1:", port))
+		r.sendRequest(admission.UpdateStream{ID: "network", Patch: api.StreamPatch{Outputs: map[string]api.URLList{"east0": urls}}})
+		r.network.Run(3 * time.Second)
+		r.sendRequest(admission.ReleaseStream{ID: "game"})
+		r.network.Run(3 * time.Second)
+		r.checkOutput("added", maxTakePause, "game", "network")
+		r.checkEast("network", "game", "network")
+	})
 }

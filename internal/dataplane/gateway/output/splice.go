@@ -50,7 +50,7 @@ func (o *Interval) configureLoan(interval nodeapi.OutputInterval) {
 		o.cancelCut()
 	}
 	o.startAt = 0
-	if interval.Loan == nodeapi.LoanStarting {
+	if interval.Loan == nodeapi.LoanStarting && !o.receiver.hasFollowedCut() { // An output that the owner gets later starts at once.
 		o.startAt = monotime.Never
 	}
 }
@@ -62,6 +62,10 @@ func (o *Interval) cancelCut() {
 	o.returnAt = 0
 	o.hasReturned = false
 	o.IsOver = o.isIdle()
+}
+
+func (r *Receiver) hasFollowedCut() bool {
+	return !r.forwarder.IsCutPending() && r.forwarder.GetCut().DecidedAt == r.followedCutAt
 }
 
 // followCut runs before the playout buffer releases the messages of a step.
@@ -175,8 +179,7 @@ func (o *Interval) followRivalCuts(now monotime.Time) (areFollowed bool) {
 	for _, rival := range o.Rivals {
 		if r := rival.Owner.receiver; !rival.IsOver {
 			r.followCut(now)
-			isFollowed := r.forwarder.IsCutPending() || r.forwarder.GetCut().DecidedAt == r.followedCutAt
-			areFollowed = areFollowed && isFollowed && !r.forwarder.AwaitsPicture()
+			areFollowed = areFollowed && (r.hasFollowedCut() || (r.forwarder.IsCutPending() && !r.forwarder.AwaitsPicture()))
 		}
 	}
 	return areFollowed
