@@ -167,7 +167,8 @@ func (r *Receiver) cutTakes(now monotime.Time, outputs []*Interval, hasMessage b
 // of a site's output are due when they can leave its queue, which may have a backlog or wait for an earlier booking.
 func (r *Receiver) hasReachedStart(output *Interval) bool {
 	site := output.site
-	if site == nil {
+	// The queue of a standby can start with messages from before a loan, which a holder that has joined later never passes.
+	if site == nil || (output.phase != nodeapi.LoanNone && site.isHeldByPartner()) {
 		return r.releasedMark >= output.start
 	}
 	return site.queue.GetNextMark() >= output.start && (output.Access == schedule.AccessQueued || !slices.ContainsFunc(site.outputs, site.isBlockedBy))
