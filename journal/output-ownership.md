@@ -91,8 +91,21 @@ because the first gateway dropped its buffer.
 
 ## Size
 
-Without tests, the packages `gateway`, `input`, `output`, `pipeline`, `schedule` and `driver` have 6,400 lines, against 5,700 in the one package of `dbaeebd`. The four deleted files had 506, and their replacement has about 280.
-All the packages together have 14,700 against 12,800, because the workers and the drivers' fixes added 1,300.
+Without tests, the gateway's packages have about 15,100 lines, against 12,771 at `dbaeebd`. The aim of fewer lines is missed.
+
+| Part | Lines more than at `dbaeebd` | What they do |
+| --- | --- | --- |
+| `gateway`, `input`, `output`, `pipeline`, `schedule`, `driver` | 1,170 | The deleted protocols had 506 lines, and their replacement has 280. Takes between running streams, input checks, the fixes above and the split's imports came on top |
+| `sendpool`, `runqueue`, pinned messages | 660 | The workers and the pacing, which raised the playout from under 1.6 to 3 Gbit/s |
+| `udpio`, `udpsocket` | 340 | Status across goroutines, buffer sizes, the choice of an interface |
+| `srtio` and its proxy | 300 | The bypass of the loopback socket, offload, fixes |
+| The rest | -120 | |
+
+A search for repeated runs of four lines found only imports, constants and one pair of locked accessors outside the tests, and one for functions without a caller found none.
+Only the transfer at cluster version 3 and one accessor of the playout buffer could go, about 80 lines.
+
+The largest part that a design could still remove is `output/take.go`, with 290 lines. It times the cut of `--take-outputs` at the receiver, and `stream take` builds on it.
+Both could cut at the source's mark alone, but a cluster below version 4 still needs the timers, and a silent taker one timeout. That would not close a gap of 2,300 lines.
 
 ## Faults that longer sweeps found
 

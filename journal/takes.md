@@ -87,6 +87,8 @@ A taker now leaves at the time of its release, unless the next stream waits for 
 | A standby that already received the taker discarded its first messages (seed 1000000040) | The outputs waited for the engine's cut, and that for the paused partner. The mark now suffices |
 | A deleted taker cut in again (seed 558) | The guess that a second gateway had published was wrong. The merge published the backup's contribution behind its own end signal. It now waits for a contribution that it needs, and drops the rest |
 | A gateway that had missed a take aired the owner after its restart | It had subscribed by the table on its disk. It now drops what it has held |
+| An owner whose source had restarted during the take returned at twice its latency (seed 5190) | It joined at packet 0, which was no discontinuity, so the playout clock was the previous process's |
+| An output that the owner got during a take stayed silent (seed 5064) | It waited for a cut that had passed |
 | The history counted a late start's backlog as lost | It subtracts the delay that the span has since made up |
 
 ## Measurements
@@ -95,4 +97,5 @@ A taker now leaves at the time of its release, unless the next stream waits for 
 | --- | --- |
 | `go test ./internal/simulation -v -run Switches120`: 120 sites on circuits that hold one feed, latency 400 ms | The last decoder switched 545 ms after the request. The longest pause was 35 ms |
 | `go test ./internal/simulation -v -run MPEGTS`: H.264 with B-frames and AAC, 30 cuts | ffmpeg decodes only pictures of the two sources, and reports nothing but the timestamps' jumps. Pauses of 62 to 130 ms |
+| 120 sites as real processes of `treecast up` on 32 cores, circuits of 1 Mbit/s, latency 400 ms, a message each 25 ms | The last decoder switched 0.47, 0.49, 0.49 and 0.50 s after two takes and two releases. The longest pause was 105 ms, and 64 ms at a site outside the take. Nothing was lost or repeated |
 | `go test ./test -v -run RegionalSwitching`: real processes, paths that differ by 40 ms | The longest gap at a decoder was 50 ms, and 13 ms at a site outside the take |
