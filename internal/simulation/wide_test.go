@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -13,7 +12,6 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 var (
@@ -64,31 +62,15 @@ func TestWideSchedules(t *testing.T) {
 func TestWideSeedsThatFoundDefects(t *testing.T) {
 	t.Parallel()
 	for features, seeds := range map[string][]uint64{
-		"":                        {225, 507, 688, 854, 996, 1110, 1186, 1621, 2383, 4067, 4220, 4857, 4888, 7237, 7286, 8191, 9305, 9988},
-		"quorum-loss,stale-table": {1341, 1999, 2858},
+		"":                                 {225, 507, 688, 854, 996, 1110, 1186, 1621, 2383, 4067, 4220, 4857, 4888, 7237, 7286, 8191, 9305, 9988},
+		"quorum-loss,stale-table":          {1341, 1999, 2858},
+		"full-links,long-links,duty-cycle": {2445},
 		"quorum-loss,stale-table,bursts,full-links,rate-changes": {8, 261},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runWideSchedule(t, seed, features) })
 		}
 	}
-}
-
-// The symptom depends on the plans, which any change of the planner can alter.
-func TestStreamCatchesUpAfterARelayThatMostlyStops(t *testing.T) {
-	t.Parallel()
-	const seed = 2445
-	s := newWideSchedule(t, seed)
-	s.playFaults(seed, "full-links,long-links,duty-cycle")
-	var symptom error
-	for _, violation := range s.network.Finish() {
-		if strings.Contains(violation, ": starved: s4@") {
-			symptom = errors.New(violation)
-		} else {
-			t.Error(violation)
-		}
-	}
-	knownbug.TolerateFailure(t, "slow-relay-on-full-long-links", symptom)
 }
 
 // runWideSchedule runs the schedule of seed. If features is not empty, it replaces those that the seed draws.
@@ -101,13 +83,6 @@ func newWideSchedule(t *testing.T, seed uint64) *wideSchedule {
 }
 
 func (s *wideSchedule) run(seed uint64, features string) *Network {
-	s.playFaults(seed, features)
-	checkPromises(s.t, s.network)
-	s.t.Logf("%+v", s.network.extremes)
-	return s.network
-}
-
-func (s *wideSchedule) playFaults(seed uint64, features string) {
 	s.drawFeatures(features)
 	s.startNetwork(seed)
 	faults := slices.DeleteFunc(slices.Clone(wideFaults), func(fault wideFault) bool { return !s.hasFeature(fault.name) })
@@ -121,6 +96,9 @@ func (s *wideSchedule) playFaults(seed uint64, features string) {
 		s.network.Run(time.Second)
 	}
 	waitUntilActive(s.t, s.network)
+	checkPromises(s.t, s.network)
+	s.t.Logf("%+v", s.network.extremes)
+	return s.network
 }
 
 func drawElement[T any](random *rand.Rand, elements ...T) T {
