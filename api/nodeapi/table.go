@@ -69,6 +69,8 @@ type Stream struct {
 	BacklogAge time.Duration `json:"backlog_age_ns,omitempty" cbor:"22,keyasint,omitempty"`
 	// OldestGeneration is the oldest one of the stream at any node. A node that has only older ones gets no graft. It is zero below cluster version 4.
 	OldestGeneration uint32 `json:"oldest_generation,omitempty" cbor:"25,keyasint,omitempty"`
+	// Grant is zero below cluster version 4.
+	Grant Grant `json:"-" cbor:"29,keyasint,omitzero"`
 	// Routes has one element for each generation that includes this node, oldest first.
 	Routes []Route `json:"routes" cbor:"7,keyasint"`
 	// Input is set at the source and Output at each receiver, with or without URLs.
@@ -106,6 +108,16 @@ type Stream struct {
 	CutStart Mark `json:"-"`
 	// IsIdle is set by a gateway in place of an Output that is on demand, while no Take needs it. The gateway then does not subscribe.
 	IsIdle bool `json:"-"`
+}
+
+// Grant lets the node ask for its Stream outside the plan. It is a secret.
+type Grant struct {
+	_ struct{} `cbor:",toarray"`
+	// Generation and ReservedBps are those of the node's newest route.
+	Generation  uint32
+	ReservedBps int64
+	// Signature also covers the fields of the Stream that a relay outside the plan needs.
+	Signature []byte
 }
 
 // HasNeighbor reports whether peer is a parent or a child of the node in any generation.

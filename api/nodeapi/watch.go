@@ -67,6 +67,8 @@ type Update struct {
 	HeartbeatBypasses Partner `json:"heartbeat_bypasses,omitzero"`
 	// ClusterVersion, in a snapshot, is the cluster version, or zero if that is below ClusterVersion2.
 	ClusterVersion uint32 `json:"cluster_version,omitempty"`
+	// GrantKey, in a snapshot, is the Ed25519 public key that verifies a Grant. It is empty below cluster version 4.
+	GrantKey []byte `json:"grant_key,omitempty"`
 	// Streams are added or replaced, and RemovedStreams are deleted, by number.
 	Streams        []Stream `json:"streams,omitempty"`
 	RemovedStreams []uint32 `json:"removed_streams,omitempty"`

@@ -42,6 +42,7 @@ func (m *monitor) Collect(metrics chan<- prometheus.Metric) {
 	samples.writeGauge("node_detoured_streams", "Streams that bypass a link that is down.", float64(status.DetouredStreamCount))
 	samples.writeCounter("node_detours_total", "Detours started, on suspicion or on failure.", float64(status.Engine.DetourCount))
 	samples.writeCounter("node_restoration_queries_total", "Queries for a starved stream, sent or passed on to a neighbour.", float64(status.Engine.QueryCount))
+	samples.writeCounter("node_invalid_grants_total", "Grafts that were refused because the managers' current key has not signed their grant.", float64(status.Engine.InvalidGrantCount))
 	samples.writeCounter("node_grafts_total", "Subscriptions outside a plan that were started to restore a stream.", float64(status.Engine.GraftCount))
 	samples.writeCounter("node_loop_iterations_total", "Iterations of the event loop.", float64(status.Loop.IterationCount))
 	samples.writeCounter("node_loop_busy_seconds_total", "Time in the busiest event loop. Its rate is the loop's utilization.", status.Loop.BusyTime.Seconds())

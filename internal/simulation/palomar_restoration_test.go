@@ -57,6 +57,7 @@ type restorationResult struct {
 	lateCount              int
 	maxOtherGap            time.Duration
 	queryCount, graftCount uint64
+	maxVerificationCount   uint64
 }
 
 func (r *restorationResult) add(other restorationResult) {
@@ -67,14 +68,16 @@ func (r *restorationResult) add(other restorationResult) {
 	r.maxOtherGap = max(r.maxOtherGap, other.maxOtherGap)
 	r.queryCount += other.queryCount
 	r.graftCount += other.graftCount
+	r.maxVerificationCount = max(r.maxVerificationCount, other.maxVerificationCount)
 }
 
 func (r restorationResult) String() string {
 	gaps := append(slices.Sorted(slices.Values(r.darkGaps)), 0)
 	getQuantile := func(percent int) time.Duration { return gaps[max(len(gaps)-2, 0)*percent/100].Round(time.Millisecond) }
-	return fmt.Sprintf("%d of %d dark receivers resumed (p50 %v, p90 %v, p99 %v); %d of %d on detours did not; others' gap %v; %d queries, %d grafts",
+	return fmt.Sprintf("%d of %d dark receivers resumed (p50 %v, p90 %v, p99 %v); %d of %d on detours did not; others' gap %v; "+
+		"%d queries, %d grafts, at most %d verifications at a node",
 		len(r.darkGaps), r.darkCount, getQuantile(50), getQuantile(90), getQuantile(99), r.lateCount, r.detouredCount,
-		r.maxOtherGap.Round(time.Millisecond), r.queryCount, r.graftCount)
+		r.maxOtherGap.Round(time.Millisecond), r.queryCount, r.graftCount, r.maxVerificationCount)
 }
 
 func sweepRestorations(t *testing.T, listCases func(*topology.Graph) [][]topology.NodeIndex, minShare float64) {
@@ -138,6 +141,7 @@ func measureRestoration(t *testing.T, network *Network, relays []topology.NodeIn
 	}
 	traffic := network.TakeTraffic()
 	result.queryCount, result.graftCount = traffic.QueryCount, traffic.GraftCount
+	result.maxVerificationCount = traffic.MaxVerificationCount
 	for index, r := range receivers {
 		hasLoss := r.lostAfter != 0 && r.stream.spec.Mode != api.ModeBestEffort
 		hasResumed := gaps[index] <= maxRestorationTime && !hasLoss && network.now.Sub(r.sentAt) <= maxRestorationTime

@@ -14,6 +14,8 @@ type Traffic struct {
 	DetourCount, SocketDropCount, InputDropCount uint64
 	// QueryCount and GraftCount are those of forwarding.Counters.
 	QueryCount, GraftCount uint64
+	// MaxVerificationCount is the highest number of grants that one node has verified.
+	MaxVerificationCount uint64
 }
 
 func (t Traffic) String() string {
@@ -42,6 +44,7 @@ func (n *node) collectTraffic() {
 	}
 	current := Traffic{DuplicateBytes: counters.DuplicateBytes, DetourCount: counters.DetourCount}
 	current.QueryCount, current.GraftCount = counters.QueryCount, counters.GraftCount
+	current.MaxVerificationCount = counters.GrantVerificationCount
 	for _, status := range links {
 		current.SentBytes += status.SentPayloadBytes - status.SentFeedBytes + status.ResentBytes
 		current.FeedBytes += status.SentFeedBytes
@@ -55,5 +58,6 @@ func (n *node) collectTraffic() {
 	total.DetourCount += current.DetourCount - previous.DetourCount
 	total.QueryCount += current.QueryCount - previous.QueryCount
 	total.GraftCount += current.GraftCount - previous.GraftCount
+	total.MaxVerificationCount = max(total.MaxVerificationCount, current.MaxVerificationCount-previous.MaxVerificationCount)
 	n.collectedTraffic = current
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/grant"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -30,7 +31,12 @@ func (in Input) commitRevocations(signer RevocationSigner, added nodeapi.Revocat
 	if err != nil {
 		return Decision{}, err
 	}
-	return Decision{Command: &state.Command{Credentials: &state.CredentialChange{Revocations: &list}, Events: events}}, nil
+	command := &state.Command{Credentials: &state.CredentialChange{Revocations: &list}, Events: events}
+	// A revoked manager knows the key, and a revoked node may have passed on its grants.
+	if len(added.Nodes)+len(added.MembershipChanges) > 0 && in.State.HasClusterVersion(nodeapi.ClusterVersion4) {
+		command.GrantKey = grant.GenerateKey()
+	}
+	return Decision{Command: command}, nil
 }
 
 // RevokeToken deletes a bearer token and ends its connections, unless it is the last admin token that does not expire.

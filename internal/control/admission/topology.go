@@ -12,6 +12,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/grant"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -31,6 +32,7 @@ func (r Bootstrap) decide(in Input) (Decision, error) {
 		return Decision{}, newInvalidProblem("%v", err)
 	}
 	command := state.Command{Topology: &r.Topology, ControlShare: plan.GetControlShare(), ClusterVersion: nodeapi.MaxClusterVersion}
+	command.GrantKey = grant.GenerateKey()
 	if len(r.AdminTokenHash) > 0 {
 		command.CreateToken = in.newToken(api.TokenSpec{Name: "admin", Role: api.RoleAdmin}, r.AdminTokenHash)
 	}

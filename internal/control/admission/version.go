@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/grant"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -33,7 +35,11 @@ func (r RaiseClusterVersion) decide(in Input) (Decision, error) {
 		return Decision{}, api.NewProblem(api.ProblemRefused, "cluster version %d is not supported by, or no report has come from: %s; upgrade, start or remove each first",
 			r.Version, formatIDs(slices.Sorted(maps.Keys(builds))))
 	}
-	return commitWithEvent(state.Command{ClusterVersion: r.Version}, in.newEvent(api.EventClusterVersionRaised, "", "cluster version %d", r.Version)), nil
+	command := state.Command{ClusterVersion: r.Version}
+	if r.Version >= nodeapi.ClusterVersion4 {
+		command.GrantKey = grant.GenerateKey()
+	}
+	return commitWithEvent(command, in.newEvent(api.EventClusterVersionRaised, "", "cluster version %d", r.Version)), nil
 }
 
 // RequireClusterVersion refuses a request that uses feature while the cluster version is below version.

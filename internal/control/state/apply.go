@@ -68,7 +68,7 @@ func (s *State) applyCommand(command *Command) error {
 	if command.Topology == nil && !s.HasTopology() {
 		return errors.New("the first command must hold a topology")
 	}
-	for _, applyPart := range []func(*Command) error{s.applyRequest, s.applyTopology, s.applyClusterVersion, s.applyNodeKey, s.applyExclusions, s.applyDerating, s.applyTokens, s.applyCredentials, s.applyStreams, s.applyOutage} {
+	for _, applyPart := range []func(*Command) error{s.applyRequest, s.applyTopology, s.applyClusterVersion, s.applyNodeKey, s.applyGrantKey, s.applyExclusions, s.applyDerating, s.applyTokens, s.applyCredentials, s.applyStreams, s.applyOutage} {
 		if err := applyPart(command); err != nil {
 			return err
 		}
@@ -323,4 +323,5 @@ func (s *Stream) setDefinition(graph *topology.Graph, definition Definition) {
 		}
 	}
 	s.addresses, s.exposure, s.timing = collectAddresses(graph, s.Spec), new(exposureCache), new(timingCache)
+	s.grants = new(grantCache)
 }

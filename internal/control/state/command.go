@@ -24,6 +24,8 @@ type Command struct {
 	// ClusterVersion raises the cluster version, unless it is lower.
 	ClusterVersion uint32   `json:"cluster_version,omitempty"`
 	NodeKey        *NodeKey `json:"node_key,omitempty"`
+	// GrantKey replaces the Ed25519 private key that signs grants. It needs cluster version 4.
+	GrantKey []byte `json:"grant_key,omitempty"`
 
 	Drain   *Drain `json:"drain,omitempty"`
 	Undrain string `json:"undrain,omitempty"`

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 
@@ -90,7 +91,7 @@ func (s *State) ListAffectedNodes(previous *State) (ids []string, affectsAll boo
 func (s *State) hasOtherLinks(previous *State) bool {
 	return s.metadata.Applied.Epoch != previous.metadata.Applied.Epoch || s.TopologyVersion() != previous.TopologyVersion() ||
 		s.ClusterVersion() != previous.ClusterVersion() || s.HasOtherRevocations(previous) || !slices.Equal(s.metadata.Deratings, previous.metadata.Deratings) ||
-		!slices.Equal(s.listDrainedTargets(), previous.listDrainedTargets())
+		!slices.Equal(s.listDrainedTargets(), previous.listDrainedTargets()) || !bytes.Equal(s.metadata.GrantKey, previous.metadata.GrantKey)
 }
 
 // diffStreams yields the two values of each stream whose table entries differ.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 
@@ -70,7 +71,7 @@ func ReadSnapshotInParallel(reader io.Reader, runTasks TaskRunner) (*State, io.R
 	}
 	s, rest := &State{metadata: header.Metadata}, bufio.NewReader(io.MultiReader(decoder.Buffered(), reader))
 	s.indexRequests()
-	if err := s.checkClusterVersion(); err != nil {
+	if err := errors.Join(s.checkClusterVersion(), s.checkGrantKey()); err != nil {
 		return nil, nil, err
 	}
 	for _, event := range header.Events {

@@ -69,6 +69,7 @@ type metadata struct {
 	Tokens           []Token           `json:"tokens,omitempty"`
 
 	NodeKeys    map[string][]byte  `json:"node_keys,omitempty"`
+	GrantKey    []byte             `json:"grant_key,omitempty"`
 	Credentials credentialMetadata `json:"credentials,omitzero"`
 	// Requests holds the newest records in chunks, oldest first.
 	Requests [][]RequestRecord `json:"requests,omitempty"`

@@ -179,6 +179,7 @@ type Stream struct {
 	addresses addressSet
 	exposure  *exposureCache
 	timing    *timingCache
+	grants    *grantCache
 }
 
 // Newest returns the generation with the highest number.

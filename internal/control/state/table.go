@@ -19,6 +19,7 @@ func (s *State) BuildTable(nodeID string) nodeapi.Update {
 	if s.HasClusterVersion(nodeapi.ClusterVersion2) {
 		update.ClusterVersion = s.ClusterVersion()
 	}
+	update.GrantKey = s.getPublicGrantKey()
 	update.HeartbeatBypasses = s.describePairPaths(node, s.listHeartbeatBypasses(node))
 	for _, stream := range s.streams {
 		if s.isInTable(stream, node) {
@@ -144,6 +145,7 @@ func (s *State) buildTableEntry(stream *Stream, node topology.NodeIndex) nodeapi
 		s.addOutput(&entry, stream, node)
 	}
 	s.completeOutput(&entry, stream, node)
+	s.addGrant(&entry, stream)
 	return entry
 }
 

@@ -3,6 +3,7 @@ package forwarding
 import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/grant"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
@@ -15,7 +16,7 @@ func (e *Engine) FindContribution(number uint32) *Stream { return e.streams[numb
 
 func (s *Stream) isContribution() bool { return s.number&contributionBit != 0 }
 
-func (e *Engine) installContribution(now monotime.Time, owner nodeapi.Stream) {
+func (e *Engine) installContribution(now monotime.Time, owner nodeapi.Stream, ownerGrant grant.Grant) {
 	entry := nodeapi.Stream{
 		Number: owner.Number | contributionBit, ID: owner.ID, Routes: owner.ContributionRoutes,
 		RateBps: owner.RateBps, Burst: owner.Burst, MTU: owner.MTU, Priority: owner.Priority, BacklogAge: owner.BacklogAge,
@@ -31,5 +32,5 @@ func (e *Engine) installContribution(now monotime.Time, owner nodeapi.Stream) {
 		// The merge cannot use a packet that is repaired later than a best-effort receiver waits.
 		entry.Output = &nodeapi.Output{Mode: api.ModeBestEffort}
 	}
-	e.installStream(now, entry)
+	e.installStream(now, entry, ownerGrant)
 }

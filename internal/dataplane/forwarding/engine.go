@@ -20,6 +20,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/streamkey"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/grant"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
@@ -43,6 +44,8 @@ type Config struct {
 	// transmit once for each index below peerCount, and may do so concurrently. The
 	// Transmitter, Identity and Random must then be safe for that.
 	ForEachPeer func(peerCount int, transmit func(PeerIndex))
+	// RunInBackground, if set, runs task concurrently with the engine. Otherwise Step verifies signatures itself.
+	RunInBackground func(task func())
 	// AwaitsShards keeps each link at one lane until JoinShards.
 	AwaitsShards bool
 }
@@ -66,6 +69,7 @@ type Engine struct {
 	timers     streamHeap
 	// searches is keyed by stream number, and includes streams that the node lacks.
 	searches map[uint32]*search
+	grants   grantVerifier
 	pool     streamlog.Pool
 	counters Counters
 	node     nodeMonitor
@@ -111,6 +115,9 @@ func New(config Config) *Engine {
 	if config.ForEachPeer == nil {
 		config.ForEachPeer = visitPeersInOrder
 	}
+	if config.RunInBackground == nil {
+		config.RunInBackground = func(task func()) { task() }
+	}
 	engine := &Engine{
 		config:     config,
 		peersByKey: map[string]*peer{},
@@ -144,6 +151,7 @@ func (e *Engine) Apply(now monotime.Time, update *nodeapi.Update) {
 	}
 	removed := update.RemovedStreams
 	if update.Snapshot {
+		e.grants.setKey(update.GrantKey)
 		absent := maps.Clone(e.streams)
 		maps.DeleteFunc(absent, func(_ uint32, stream *Stream) bool { return stream.isGranted })
 		for index := range update.Streams {
@@ -157,12 +165,13 @@ func (e *Engine) Apply(now monotime.Time, update *nodeapi.Update) {
 		e.removeStream(now, number|contributionBit)
 	}
 	for _, entry := range update.Streams {
-		e.installStream(now, entry)
-		e.installContribution(now, entry)
+		tableGrant := e.readGrant(&entry)
+		e.installStream(now, entry, tableGrant)
+		e.installContribution(now, entry, tableGrant)
 	}
 }
 
-func (e *Engine) installStream(now monotime.Time, entry nodeapi.Stream) {
+func (e *Engine) installStream(now monotime.Time, entry nodeapi.Stream, tableGrant grant.Grant) {
 	// A cluster that was restored from a backup can give a number to another stream.
 	if stream := e.streams[entry.Number]; stream == nil || (stream.entry.ID != entry.ID && !stream.isGranted) {
 		e.removeStream(now, entry.Number)
@@ -171,7 +180,8 @@ func (e *Engine) installStream(now monotime.Time, entry nodeapi.Stream) {
 	}
 	stream := e.streams[entry.Number]
 	stream.isGranted = false
-	stream.grant = wire.Grant{}
+	stream.grant = tableGrant
+	stream.parentTerms = wire.Terms{}
 	stream.configure(now, entry)
 }
 
@@ -227,6 +237,7 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 	deadline = min(deadline, e.urgentDeadline)
 	e.checkSilences(now, pause)
 	e.expireSearches(now)
+	deadline = min(deadline, e.verifyGrants(now))
 	for len(e.timers) > 0 && e.timers[0].deadline <= now {
 		stream := e.timers[0]
 		stream.deadline = max(stream.update(now), now+1)

@@ -54,7 +54,7 @@ func (s *Stream) startGraft(now monotime.Time, parent candidate) {
 	}
 	s.graft.upstream.reliedAt = now
 	s.repeatSubscriptions(now, parent.Neighbor)
-	s.followGrant(now, parent.Offer.Grant)
+	s.parentTerms = parent.Offer.Terms
 	s.retryHoles(now)
 	s.scheduleUpdate(now)
 	e.emitEvent(Event{Time: now, Kind: GraftStarted, Peer: parent.Neighbor.id, LinkID: parent.Neighbor.linkID, Stream: s.number})
@@ -94,7 +94,7 @@ func (s *Stream) replaceGraft(now monotime.Time) {
 	failed, search := s.graft, s.engine.getOrAddSearch(s.number)
 	search.RemoveOffer(failed.upstream.peer)
 	s.cancelGraft(now)
-	replacement := need{Position: s.getPosition(), Generation: s.getNewestGeneration(), DistanceLimit: failed.distance}
+	replacement := need{Position: s.getPosition(), Generation: s.selectGrant().Generation, DistanceLimit: failed.distance}
 	if parent, isFound := search.SelectParent(now, replacement); isFound && !s.hasGraftChild(parent.Neighbor) {
 		s.startGraft(now, parent)
 		return
@@ -106,10 +106,10 @@ func (s *Stream) replaceGraft(now monotime.Time) {
 func (s *Stream) receiveGraftReply(now monotime.Time, peer *peer, reply wire.GraftReply) {
 	switch graft := s.graft; {
 	case graft == nil || graft.upstream.peer != peer || graft.serial != reply.Serial:
-	case reply.IsAccepted && reply.Grant.IsValid():
+	case reply.IsAccepted:
 		graft.isAccepted = true
 		graft.retryAt = now.Add(graftRefreshInterval)
-		s.followGrant(now, reply.Grant)
+		s.parentTerms = reply.Terms
 	default:
 		s.replaceGraft(now)
 	}
@@ -185,7 +185,7 @@ func (s *Stream) updateGraft(now monotime.Time) monotime.Time {
 
 func (s *Stream) sendGraft(now monotime.Time) {
 	graft, parent := s.graft, s.graft.upstream.peer
-	request := wire.Graft{From: wire.PacketID{Stream: s.number}, Generation: s.getNewestGeneration(), Serial: graft.serial, Distance: graft.distance}
+	request := wire.Graft{From: wire.PacketID{Stream: s.number}, Serial: graft.serial, Distance: graft.distance, Grant: *s.selectGrant()}
 	// The children of a relay that has been starved for less than a restoration may take still need all that it has missed.
 	if !graft.isAccepted && s.epoch != 0 && (s.hasPosition(now) || now.Sub(s.positionedAt) < graftTimeout) {
 		request.From = s.getPacketID(max(s.log.Next(), s.findChildrenPosition()))

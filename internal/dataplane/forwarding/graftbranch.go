@@ -6,6 +6,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/restoration"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/grant"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
@@ -13,9 +14,10 @@ import (
 // childGraft is the graft that a branch serves. The zero value is none.
 type childGraft struct {
 	isActive bool
-	// serial and generation are those of the latest wire.Graft, which arrived at refreshedAt.
-	serial, generation uint32
-	refreshedAt        monotime.Time
+	// serial and grant are those of the latest wire.Graft, which arrived at refreshedAt.
+	serial      uint32
+	grant       *grant.Grant
+	refreshedAt monotime.Time
 }
 
 // hasGraftChild reports whether the node serves a graft of child, or with nil of any peer.
@@ -31,6 +33,21 @@ func (s *Stream) isFed(now monotime.Time) bool {
 }
 
 func (e *Engine) receiveGraft(now monotime.Time, peer *peer, request wire.Graft) {
+	switch stream := e.streams[request.From.Stream]; {
+	case request.Distance == 0:
+		e.grants.cancelRequest(peer, &request)
+		e.answerGraft(now, peer, request, false)
+	case !e.grants.hasKeyOf(&request.Grant) || request.Grant.Stream != request.From.Stream&^contributionBit:
+		e.answerGraft(now, peer, request, false)
+	case stream != nil && stream.knowsGrant(&request.Grant):
+		e.answerGraft(now, peer, request, true)
+	default:
+		e.grants.addRequest(peer, request)
+	}
+}
+
+// answerGraft takes a request or a cancellation. isAuthentic tells whether the managers' current key has signed its grant for its stream.
+func (e *Engine) answerGraft(now monotime.Time, peer *peer, request wire.Graft, isAuthentic bool) {
 	var branch *branch
 	if stream := e.streams[request.From.Stream]; stream != nil {
 		branch = stream.findBranch(peer)
@@ -45,15 +62,22 @@ func (e *Engine) receiveGraft(now monotime.Time, peer *peer, request wire.Graft)
 		}
 		return
 	}
-	if !isKnown {
+	switch {
+	case isKnown && (!isAuthentic || !branch.stream.getTerms().Accepts(request.Grant.Claims)):
+		return // A new key or end reaches the two nodes at different times. The child has until graftTimeout.
+	case !isAuthentic:
+		e.counters.InvalidGrantCount++
+		branch = nil
+	case !isKnown:
 		branch = e.admitGraft(now, peer, request)
 	}
 	reply := wire.GraftReply{Stream: request.From.Stream, Serial: request.Serial}
 	if branch != nil {
-		branch.graft.generation = request.Generation
+		branch.graft.grant = new(request.Grant)
 		branch.graft.refreshedAt = now
+		branch.stream.followGrant(now, branch.stream.selectGrant())
 		reply.IsAccepted = true
-		reply.Grant = branch.stream.getGrant()
+		reply.Terms = branch.stream.getTerms()
 	}
 	peer.control.enqueue(now, reply.Append(e.sendBuffer[:0]))
 }
@@ -68,11 +92,15 @@ func (e *Engine) admitGraft(now monotime.Time, child *peer, request wire.Graft) 
 	if stream != nil {
 		stream.checkGraft(now) // The child may have noticed its failure first.
 	}
+	hasFeed := stream != nil && (stream.isFed(now) || (stream.graft.isPending(now) && stream.graft.distance < request.Distance))
+	if stream != nil && (hasFeed || !stream.isGranted) && !stream.getTerms().Accepts(request.Grant.Claims) {
+		return nil
+	}
 	if e.suspectsItself(now) && (stream == nil || !stream.isFed(now)) {
 		return nil
 	}
-	if stream != nil && (stream.isFed(now) || (stream.graft.isPending(now) && stream.graft.distance < request.Distance)) {
-		if (stream.graft != nil && stream.graft.upstream.peer == child) || request.Generation < stream.getGrant().MinGeneration {
+	if hasFeed {
+		if stream.graft != nil && stream.graft.upstream.peer == child {
 			return nil
 		}
 		return stream.openGraftBranch(now, child, request)
@@ -81,12 +109,12 @@ func (e *Engine) admitGraft(now monotime.Time, child *peer, request wire.Graft) 
 	if search == nil {
 		return nil
 	}
-	parent, isFound := search.SelectParent(now, need{Generation: request.Generation, Child: child, DistanceLimit: request.Distance - 1})
-	if !isFound {
+	parent, isFound := search.SelectParent(now, need{Generation: request.Grant.Generation, Child: child, DistanceLimit: request.Distance - 1})
+	if !isFound || !parent.Offer.Terms.Accepts(request.Grant.Claims) {
 		return nil
 	}
 	if stream == nil {
-		stream = e.addGrantedStream(now, number, parent.Offer.Grant)
+		stream = e.addGrantedStream(now, number, &request.Grant)
 	}
 	opened := stream.openGraftBranch(now, child, request)
 	if opened != nil {
@@ -97,10 +125,10 @@ func (e *Engine) admitGraft(now monotime.Time, child *peer, request wire.Graft) 
 
 // openGraftBranch returns nil if the link lacks the capacity.
 func (s *Stream) openGraftBranch(now monotime.Time, child *peer, request wire.Graft) *branch {
-	if !child.hasRoom(s.number, s.getGrant()) {
+	if !child.hasRoom(s.number, s.getTerms()) {
 		return nil
 	}
-	graft, opened := childGraft{isActive: true, serial: request.Serial}, s.findBranch(child)
+	graft, opened := childGraft{isActive: true, serial: request.Serial, grant: new(request.Grant)}, s.findBranch(child)
 	if opened == nil {
 		s.followChildEpoch(now, request.From)
 		opened = s.openBranch(now, child, request.From, graft)
@@ -133,8 +161,11 @@ func (s *Stream) checkGraftBranches(now monotime.Time) monotime.Time {
 	}
 	for _, branch := range slices.Clone(s.branches) {
 		graft := &branch.graft
-		isGranted := graft.generation >= s.getGrant().MinGeneration && branch.peer.mayGetGraft(s)
-		if graft.isActive && (now.Sub(graft.refreshedAt) > graftTimeout || !isGranted || !branch.claimCapacity()) {
+		if !graft.isActive {
+			continue
+		}
+		isGranted := graft.grant.Generation >= s.getTerms().MinGeneration && branch.peer.mayGetGraft(s)
+		if now.Sub(graft.refreshedAt) > graftTimeout || !isGranted || !branch.claimCapacity() {
 			branch.refuseGraft(now)
 		}
 	}

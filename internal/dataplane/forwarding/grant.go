@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"cmp"
 	"container/heap"
 	"slices"
 
@@ -8,36 +9,60 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/restoration"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/grant"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
-// getGrant returns the terms on which the node may pass the stream on outside the plan.
-func (s *Stream) getGrant() wire.Grant {
-	return wire.Grant{
-		MinGeneration: max(s.entry.OldestGeneration, s.grant.MinGeneration), RateBps: s.entry.RateBps, ReservedBps: s.computeReservedBps(),
-		Priority: int32(s.entry.Priority), Burst: s.entry.Burst, BacklogAge: s.entry.BacklogAge, MTU: uint16(s.entry.MTU),
+// readGrant returns the zero value if the table has none for entry.
+func (e *Engine) readGrant(entry *nodeapi.Stream) grant.Grant {
+	if len(entry.Grant.Signature) == 0 {
+		return grant.Grant{}
 	}
+	return grant.FromEntry(entry, e.grants.keyID)
 }
 
-// getNewestGeneration includes the generations of the nodes that this one feeds by grafts.
-func (s *Stream) getNewestGeneration() (generation uint32) {
-	for _, route := range s.routes {
-		generation = max(generation, route.entry.Generation)
+// getTerms returns the terms on which the node passes the stream on outside the plan.
+func (s *Stream) getTerms() wire.Terms {
+	terms := wire.Terms{
+		MinGeneration: max(s.entry.OldestGeneration, s.parentTerms.MinGeneration), End: s.grant.End,
+		ReservedBps: s.computeReservedBps(), Priority: int32(s.entry.Priority), MTU: uint16(s.entry.MTU),
 	}
+	if s.isGranted {
+		terms.End = s.parentTerms.End
+	}
+	return terms
+}
+
+// knowsGrant reports whether presented is in the node's table, or has been verified.
+func (s *Stream) knowsGrant(presented *grant.Grant) bool {
+	return s.grant.Equal(presented) ||
+		slices.ContainsFunc(s.branches, func(b *branch) bool { return b.graft.isActive && b.graft.grant.Equal(presented) })
+}
+
+// selectGrant returns the newest grant of the node's table and of the nodes that it feeds by grafts.
+func (s *Stream) selectGrant() *grant.Grant {
+	newest, keys := &s.grant, &s.engine.grants
 	for _, branch := range s.branches {
-		generation = max(generation, branch.graft.generation)
+		other := branch.graft.grant
+		if !branch.graft.isActive || !keys.hasKeyOf(other) {
+			continue
+		}
+		order := cmp.Or(cmp.Compare(other.Generation, newest.Generation), cmp.Compare(other.End, newest.End))
+		if order > 0 || !keys.hasKeyOf(newest) || (s.isGranted && newest == &s.grant) {
+			newest = other
+		}
 	}
-	return generation
+	return newest
 }
 
 // addGrantedStream creates a stream that the table lacks.
-func (e *Engine) addGrantedStream(now monotime.Time, number uint32, grant wire.Grant) *Stream {
+func (e *Engine) addGrantedStream(now monotime.Time, number uint32, verified *grant.Grant) *Stream {
 	stream := newStream(e, number)
 	stream.isGranted = true
 	e.streams[number] = stream
 	heap.Push(&e.timers, stream)
-	stream.followGrant(now, grant)
+	stream.followGrant(now, verified)
 	return stream
 }
 
@@ -50,35 +75,32 @@ func (e *Engine) removeGrantedStreams(now monotime.Time) {
 	}
 }
 
-// followGrant takes the terms of the node's graft. A table takes precedence, except that it may be out of date.
-func (s *Stream) followGrant(now monotime.Time, grant wire.Grant) {
-	if !s.isGranted {
-		s.grant = wire.Grant{MinGeneration: grant.MinGeneration}
+// followGrant configures a stream that the table lacks.
+func (s *Stream) followGrant(now monotime.Time, verified *grant.Grant) {
+	if !s.isGranted || s.grant.Equal(verified) {
 		return
 	}
-	if grant != s.grant {
-		s.grant = grant
-		s.configure(now, nodeapi.Stream{
-			Number: s.number, RateBps: grant.RateBps, Priority: int(grant.Priority),
-			Burst: grant.Burst, BacklogAge: grant.BacklogAge, MTU: int(grant.MTU),
-		})
-	}
+	s.grant = *verified
+	s.configure(now, nodeapi.Stream{
+		Number: s.number, RateBps: verified.RateBps, Priority: int(verified.Priority), Burst: verified.Burst,
+		BacklogAge: verified.BacklogAge, MTU: int(verified.MTU), Grant: nodeapi.Grant{ReservedBps: verified.ReservedBps},
+	})
 }
 
-func newClaim(number uint32, grant wire.Grant) restoration.Claim {
-	return restoration.Claim{Stream: number, Priority: grant.Priority, RateBps: grant.ReservedBps}
+func newClaim(number uint32, terms wire.Terms) restoration.Claim {
+	return restoration.Claim{Stream: number, Priority: terms.Priority, RateBps: terms.ReservedBps}
 }
 
 func (p *peer) getReservableBps() int64 { return plan.GetControlShare().ComputeReservableBps(p.entry) }
 
 // hasRoom reports whether the link could carry a graft of a stream at its whole rate.
-func (p *peer) hasRoom(number uint32, grant wire.Grant) bool {
+func (p *peer) hasRoom(number uint32, terms wire.Terms) bool {
 	if stream := p.engine.streams[number]; stream != nil {
 		if branch := stream.findBranch(p); branch != nil && branch.plannedBps > 0 {
 			return true
 		}
 	}
-	return int(grant.MTU) <= p.entry.MTU && p.lanes.layout.ledger.HasRoom(newClaim(number, grant), p.getReservableBps())
+	return int(terms.MTU) <= p.entry.MTU && p.lanes.layout.ledger.HasRoom(newClaim(number, terms), p.getReservableBps())
 }
 
 // claimCapacity reports whether the branch's graft still has its rate. It needs none beside a planned subscription.
@@ -88,7 +110,7 @@ func (b *branch) claimCapacity() bool {
 		ledger.Release(b.stream.number)
 		return true
 	}
-	return ledger.Admit(newClaim(b.stream.number, b.stream.getGrant()), b.peer.getReservableBps())
+	return ledger.Admit(newClaim(b.stream.number, b.stream.getTerms()), b.peer.getReservableBps())
 }
 
 // countPlannedRate tells the link's ledger what the branch's planned subscriptions leave for grafts.

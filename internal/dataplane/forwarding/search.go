@@ -60,7 +60,7 @@ func (s *Stream) startSearch(now monotime.Time) {
 	}
 	s.starvation.hasSearched = true
 	s.engine.sendQuery(now, wire.Query{
-		Position: s.getPosition(), Generation: s.getNewestGeneration(), HopLimit: hopLimit,
+		Position: s.getPosition(), Generation: s.selectGrant().Generation, HopLimit: hopLimit,
 		MaxAge: s.starvation.monitor.GetQueryInterval(now) / 2,
 	})
 }
@@ -105,9 +105,9 @@ func (e *Engine) receiveQuery(now monotime.Time, peer *peer, query wire.Query) {
 	switch stream := e.streams[number]; {
 	case query.HopLimit == 0 || !peer.canCarryGraft() || !peer.mayGetGraft(stream):
 	case stream != nil && stream.isFed(now):
-		grant := stream.getGrant()
-		if query.Generation >= grant.MinGeneration && stream.isAhead(now, query.Position) && peer.hasRoom(number, grant) {
-			peer.control.enqueue(now, wire.Offer{Next: stream.getPacketID(stream.log.Next()), Grant: grant}.Append(e.sendBuffer[:0]))
+		terms := stream.getTerms()
+		if query.Generation >= terms.MinGeneration && stream.isAhead(now, query.Position) && peer.hasRoom(number, terms) {
+			peer.control.enqueue(now, wire.Offer{Next: stream.getPacketID(stream.log.Next()), Terms: terms}.Append(e.sendBuffer[:0]))
 		}
 	case len(e.searches) < maxSearchCount || e.searches[number] != nil:
 		e.getOrAddSearch(number).AddAsker(now, peer, query)
@@ -120,7 +120,7 @@ func (e *Engine) receiveQuery(now monotime.Time, peer *peer, query wire.Query) {
 func (e *Engine) receiveOffer(now monotime.Time, peer *peer, offer wire.Offer) {
 	number := offer.Next.Stream
 	stream, search := e.streams[number], e.searches[number]
-	if search == nil || !offer.Grant.IsValid() || (!peer.entry.AllowsGrafts && !stream.hasPlannedParent(peer)) {
+	if search == nil || (!peer.entry.AllowsGrafts && !stream.hasPlannedParent(peer)) {
 		return
 	}
 	search.AddOffer(now, peer, offer)
@@ -141,7 +141,7 @@ func (e *Engine) passOffers(now monotime.Time, number uint32) {
 	if e.suspectsItself(now) {
 		return
 	}
-	hasRoom := func(asker *peer, grant wire.Grant) bool { return asker.canCarryGraft() && asker.hasRoom(number, grant) }
+	hasRoom := func(asker *peer, terms wire.Terms) bool { return asker.canCarryGraft() && asker.hasRoom(number, terms) }
 	for _, answer := range e.searches[number].TakeAnswers(now, hasRoom) {
 		answer.Neighbor.control.enqueue(now, answer.Offer.Append(e.sendBuffer[:0]))
 	}
@@ -152,7 +152,7 @@ func (s *Stream) takeOffer(now monotime.Time) {
 	if !s.awaitsAnswer() || !s.starvation.hasSearched || s.graft.isPending(now) {
 		return
 	}
-	own := need{Position: s.getPosition(), Generation: s.getNewestGeneration(), DistanceLimit: restoration.MaxHopLimit}
+	own := need{Position: s.getPosition(), Generation: s.selectGrant().Generation, DistanceLimit: restoration.MaxHopLimit}
 	if parent, isFound := s.engine.getOrAddSearch(s.number).SelectParent(now, own); isFound {
 		s.startGraft(now, parent)
 	}

@@ -98,6 +98,11 @@ func (e *Engine) JoinShards(now monotime.Time, group *ShardGroup, shardIndex int
 		e.config.OnEvent = func(event Event) {
 			group.Post(0, func(first *Engine, _ monotime.Time) { first.emitEvent(event) })
 		}
+	} else {
+		grantKey := e.grants.key // The shards may start with a delta.
+		for index := 1; index < e.shard.count; index++ {
+			group.Post(index, func(shard *Engine, _ monotime.Time) { shard.grants.setKey(grantKey) })
+		}
 	}
 	for _, peer := range slices.Clone(e.peers) {
 		peer.lanes.updateLayout(now)

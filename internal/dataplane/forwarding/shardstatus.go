@@ -39,6 +39,8 @@ func (c *Counters) Add(other Counters) {
 	c.DetourCount += other.DetourCount
 	c.QueryCount += other.QueryCount
 	c.GraftCount += other.GraftCount
+	c.GrantVerificationCount += other.GrantVerificationCount
+	c.InvalidGrantCount += other.InvalidGrantCount
 	c.OverloadTime = max(c.OverloadTime, other.OverloadTime)
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/restoration"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/grant"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
@@ -22,8 +23,10 @@ type restorationState struct {
 	pause      pauseState
 	// graft is nil unless the node has a parent outside the plan.
 	graft *graft
-	// grant came with the latest graft. It has only MinGeneration unless isGranted is set, because the table lacks the stream.
-	grant     wire.Grant
+	// parentTerms came with the latest graft. The node's table may be older.
+	parentTerms wire.Terms
+	// grant is from the table, or from a child if isGranted is set, because the table lacks the stream.
+	grant     grant.Grant
 	isGranted bool
 	// graftMarkerSerial is the newest marker that the node has passed to its grafts, and crossedMarkerSerial the newest from one.
 	graftMarkerSerial, crossedMarkerSerial uint64

@@ -72,6 +72,8 @@ type Counters struct {
 	DetourCount    uint64
 	// QueryCount counts the queries sent to a neighbour, and GraftCount the grafts started.
 	QueryCount, GraftCount uint64
+	// GrantVerificationCount counts the signatures verified, and InvalidGrantCount the grafts refused for their signature or key.
+	GrantVerificationCount, InvalidGrantCount uint64
 	// OverloadTime is how long the node has lacked CPU time.
 	OverloadTime time.Duration
 }

@@ -121,7 +121,7 @@ func (s *Stream) countInTotals(sign int) {
 func (s *Stream) isRelayed() bool { return s.isTransit && s.source == nil }
 
 func (s *Stream) computeReservedBps() int64 {
-	reservedBps := max(plan.ComputeReservedBps(s.entry.RateBps), s.grant.ReservedBps)
+	reservedBps := max(plan.ComputeReservedBps(s.entry.RateBps), s.entry.Grant.ReservedBps)
 	for _, route := range s.entry.Routes {
 		reservedBps = max(reservedBps, route.ReservedBps)
 	}

@@ -180,7 +180,7 @@ func newNode(options Options, socket udpbatch.Conn, slabs *slabAllocator) (*Node
 	node.engine = forwarding.New(forwarding.Config{
 		NodeID: options.ID, Address: socket.LocalAddress(), Identity: options.Identity, Random: rand.Reader, OnEvent: node.handleEvent,
 		Allocator: node.slabs, ForEachPeer: node.transmitter.forEachPeer, PayloadMode: options.PayloadMode,
-		AwaitsShards: node.shards.isPending,
+		AwaitsShards: node.shards.isPending, RunInBackground: func(task func()) { go task() },
 	})
 	node.engine.SetReceiveBufferSize(socket.ReceiveBufferSize())
 	if options.NewGateway != nil {

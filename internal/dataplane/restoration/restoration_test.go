@@ -109,9 +109,9 @@ func TestSearchPassesOnOneQueryAndOnlyShorterOffers(t *testing.T) {
 		next            uint64
 		distance, count int
 	}{{"level", 5, 0, 0}, {"asker", 9, 0, 0}, {"far", 9, 3, 1}, {"as far", 9, 3, 0}, {"near", 9, 1, 1}} {
-		offer := wire.Offer{Next: wire.PacketID{Epoch: 1, Sequence: step.next}, Distance: uint8(step.distance), Grant: wire.Grant{MinGeneration: 3}}
+		offer := wire.Offer{Next: wire.PacketID{Epoch: 1, Sequence: step.next}, Distance: uint8(step.distance), Terms: wire.Terms{MinGeneration: 3}}
 		search.AddOffer(getTime(20), step.neighbor, offer)
-		answers := search.TakeAnswers(getTime(20), func(neighbor string, _ wire.Grant) bool { return neighbor != "full" })
+		answers := search.TakeAnswers(getTime(20), func(neighbor string, _ wire.Terms) bool { return neighbor != "full" })
 		if len(answers) != step.count || (step.count > 0 && (answers[0].Neighbor != "asker" || answers[0].Offer.Distance != offer.Distance+1)) {
 			t.Errorf("the offer of %q gives the answers %+v, expected %d", step.neighbor, answers, step.count)
 		}

@@ -101,11 +101,11 @@ func (s *Search[Neighbor]) RecordFailure(now monotime.Time, neighbor Neighbor) {
 }
 
 // TakeAnswers returns an offer for each asker that has had none as short, and for which hasRoom holds.
-func (s *Search[Neighbor]) TakeAnswers(now monotime.Time, hasRoom func(Neighbor, wire.Grant) bool) (answers []Candidate[Neighbor]) {
+func (s *Search[Neighbor]) TakeAnswers(now monotime.Time, hasRoom func(Neighbor, wire.Terms) bool) (answers []Candidate[Neighbor]) {
 	for index := range s.askers {
 		waiting := &s.askers[index]
 		best, isFound := s.findShortest(waiting.minOfferTime, waiting.Need)
-		if isFound && now.Sub(waiting.askedAt) <= searchLifetime && hasRoom(waiting.Child, best.Offer.Grant) {
+		if isFound && now.Sub(waiting.askedAt) <= searchLifetime && hasRoom(waiting.Child, best.Offer.Terms) {
 			waiting.DistanceLimit = best.Offer.Distance
 			best.Neighbor = waiting.Child
 			best.Offer.Distance++
@@ -123,7 +123,7 @@ func (s *Search[Neighbor]) SelectParent(now monotime.Time, need Need[Neighbor]) 
 func (s *Search[Neighbor]) findShortest(minTime monotime.Time, need Need[Neighbor]) (best Candidate[Neighbor], isFound bool) {
 	for _, candidate := range s.offers {
 		offer := &candidate.Offer
-		isUseful := IsAhead(offer.Next, need.Position) && need.Generation >= offer.Grant.MinGeneration
+		isUseful := IsAhead(offer.Next, need.Position) && need.Generation >= offer.Terms.MinGeneration
 		if isUseful && candidate.receivedAt >= minTime && candidate.Neighbor != need.Child && offer.Distance < need.DistanceLimit {
 			best, isFound = candidate, true
 			need.DistanceLimit = offer.Distance

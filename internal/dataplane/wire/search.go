@@ -3,12 +3,14 @@ package wire
 import (
 	"encoding/binary"
 	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/grant"
 )
 
 const (
 	querySize = packetIDEnd + 7
-	offerSize = packetIDEnd + 1 + grantSize
-	grantSize = 30
+	offerSize = packetIDEnd + 1 + termsSize
+	termsSize = 26
 )
 
 // Query asks a neighbour, and through it others, for a node that is ahead of Position.
@@ -37,39 +39,37 @@ func ParseQuery(frame []byte) Query {
 	}
 }
 
-// Grant is what a relay outside the plan needs to carry a stream. It comes from the table of the node that serves it.
-type Grant struct {
-	// MinGeneration is the stream's oldest generation, according to that table. A node that has only older ones may have left the stream.
-	MinGeneration        uint32
-	RateBps, ReservedBps int64
-	Priority             int32
-	Burst, BacklogAge    time.Duration
-	MTU                  uint16
+// Terms says which grants a node accepts for a stream, and which links have room for it. It has no signature, and permits nothing.
+type Terms struct {
+	// MinGeneration is the stream's oldest generation. A node that has only older ones may have left the stream.
+	MinGeneration uint32
+	// End is that of a current grant.Claims.
+	End         int64
+	ReservedBps int64
+	Priority    int32
+	MTU         uint16
 }
 
-// IsValid reports whether a table can have been the origin of the grant.
-func (g Grant) IsValid() bool {
-	const maxReservedBps = 1 << 40
-	return g.RateBps > 0 && g.RateBps <= g.ReservedBps && g.ReservedBps < maxReservedBps && g.BacklogAge > 0
+// Accepts reports whether claims is neither for a retired generation nor for an earlier end.
+func (t Terms) Accepts(claims grant.Claims) bool {
+	return claims.Generation >= t.MinGeneration && claims.End >= t.End
 }
 
-func (g Grant) append(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint32(buffer, g.MinGeneration)
-	buffer = binary.BigEndian.AppendUint64(buffer, uint64(g.RateBps))
-	buffer = binary.BigEndian.AppendUint64(buffer, uint64(g.ReservedBps))
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(g.Priority))
-	return binary.BigEndian.AppendUint16(appendDuration(appendDuration(buffer, g.Burst), g.BacklogAge), g.MTU)
+func (t Terms) append(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint32(buffer, t.MinGeneration)
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(t.End))
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(t.ReservedBps))
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(t.Priority))
+	return binary.BigEndian.AppendUint16(buffer, t.MTU)
 }
 
-func parseGrant(fields []byte) Grant {
-	return Grant{
+func parseTerms(fields []byte) Terms {
+	return Terms{
 		MinGeneration: binary.BigEndian.Uint32(fields),
-		RateBps:       int64(binary.BigEndian.Uint64(fields[4:])),
+		End:           int64(binary.BigEndian.Uint64(fields[4:])),
 		ReservedBps:   int64(binary.BigEndian.Uint64(fields[12:])),
 		Priority:      int32(binary.BigEndian.Uint32(fields[20:])),
-		Burst:         parseDuration(fields[24:]),
-		BacklogAge:    parseDuration(fields[26:]),
-		MTU:           binary.BigEndian.Uint16(fields[28:]),
+		MTU:           binary.BigEndian.Uint16(fields[24:]),
 	}
 }
 
@@ -79,16 +79,16 @@ type Offer struct {
 	Next PacketID
 	// Distance counts the links between the sender and that node.
 	Distance uint8
-	Grant    Grant
+	Terms    Terms
 }
 
 // Append appends the encoded frame to buffer.
 func (o Offer) Append(buffer []byte) []byte {
-	return o.Grant.append(append(o.Next.append(buffer, FrameOffer, offerSize), o.Distance))
+	return o.Terms.append(append(o.Next.append(buffer, FrameOffer, offerSize), o.Distance))
 }
 
 // ParseOffer decodes an Offer frame.
 func ParseOffer(frame []byte) Offer {
 	fields := frame[packetIDEnd:]
-	return Offer{Next: parsePacketID(frame), Distance: fields[0], Grant: parseGrant(fields[1:])}
+	return Offer{Next: parsePacketID(frame), Distance: fields[0], Terms: parseTerms(fields[1:])}
 }

@@ -7,13 +7,19 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/grant"
 )
 
 type appender interface{ Append([]byte) []byte }
 
 var (
-	sampleID     = PacketID{Stream: 0x01020304, Epoch: 0x05060708, Sequence: 0x090a0b0c0d0e0f10}
-	sampleGrant  = Grant{MinGeneration: 2, RateBps: 1 << 33, ReservedBps: 1 << 34, Priority: -5, Burst: time.Second, BacklogAge: time.Minute, MTU: 1500}
+	sampleID    = PacketID{Stream: 0x01020304, Epoch: 0x05060708, Sequence: 0x090a0b0c0d0e0f10}
+	sampleTerms = Terms{MinGeneration: 2, End: 1 << 41, ReservedBps: 1 << 34, Priority: -5, MTU: 1500}
+	sampleGrant = grant.Grant{Signature: [64]byte{0: 1, 63: 2}, Claims: grant.Claims{
+		KeyID: 7, Stream: 1, Generation: 3, End: 1 << 41, RateBps: 1 << 33, ReservedBps: 1 << 34,
+		Priority: -5, Burst: time.Second, BacklogAge: time.Minute, MTU: 1500,
+	}}
 	sampleFrames = []appender{
 		Hello{State: StateInit, RequestProbe: true, IsOverloaded: true, IsLate: true, IsIdle: true, IntervalMs: 3, LargestSent: 1452, Timestamp: 7, Echo: 9},
 		Marker{Next: sampleID, Generation: 3, Serial: 1 << 40},
@@ -32,9 +38,9 @@ var (
 		Starved{Stream: 1, HoldOff: 300 * time.Millisecond, IsLate: true},
 		DetourProbe{Position: sampleID, Generation: 3, HopLimit: 4},
 		Query{Position: sampleID, Generation: 3, HopLimit: 7, MaxAge: 30 * time.Millisecond},
-		Offer{Next: sampleID, Distance: 2, Grant: sampleGrant},
-		Graft{From: sampleID, Generation: 3, Serial: 9, Distance: 2},
-		GraftReply{Stream: 1, Serial: 9, IsAccepted: true, Grant: sampleGrant},
+		Offer{Next: sampleID, Distance: 2, Terms: sampleTerms},
+		Graft{From: sampleID, Serial: 9, Distance: 2, Grant: sampleGrant},
+		GraftReply{Stream: 1, Serial: 9, IsAccepted: true, Terms: sampleTerms},
 	}
 )
 
