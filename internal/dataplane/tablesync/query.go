@@ -11,8 +11,11 @@ import (
 const (
 	// firstQuery is the number of the query at the start of the process. Each interruption starts the next.
 	firstQuery = 1
-	// answerTimeout is how long a node waits for its other neighbours after the first answer.
-	answerTimeout = time.Second
+	// answerTimeout is how long a node waits for its other neighbours after the first answer. It
+	// covers ten attempts at a handshake, and leaves half of the second that P5 allows.
+	answerTimeout = 500 * time.Millisecond
+	// stalledDownloadTimeout is how long a download without progress keeps the node waiting.
+	stalledDownloadTimeout = time.Second
 )
 
 // query finds out whether the node has missed a change. An answer is the position at which a
@@ -107,7 +110,7 @@ func (r *Replica) haveNeighborsAnswered(now monotime.Time) bool {
 			}
 			firstAnswerAt = min(firstAnswerAt, neighbor.answer.receivedAt)
 			hasStayedConnected = hasStayedConnected || neighbor.hasStayedConnected
-		case neighbor.own.download != nil && now.Sub(neighbor.own.download.progressAt) < answerTimeout+2*link.Delay:
+		case neighbor.own.download != nil && now.Sub(neighbor.own.download.progressAt) < stalledDownloadTimeout+2*link.Delay:
 			return false // A newer table is arriving.
 		default:
 			hasMissingAnswer = true
