@@ -19,7 +19,7 @@ import (
 
 const (
 	graftRefreshInterval = plan.MaxGap
-	// graftTimeout ends a graft that is not refreshed, or over which not even a marker arrives.
+	// graftTimeout ends a graft that is not refreshed, or that has brought neither a packet nor the marker of a pause.
 	graftTimeout = time.Second
 	// graftSilenceTimeout is shorter than restoration.AttemptTime, so the hop that fails notices it before its child gives up.
 	graftSilenceTimeout = 2 * restoration.NoticeTime
@@ -134,7 +134,7 @@ func (s *Stream) checkGraft(now monotime.Time) {
 	case graft.successor != nil && successor != nil && s.isLive(now) && s.isSynchronized(successor, graft.reversionSequence):
 		s.cancelGraft(now)
 	case upstream.peer.health == link.Down || s.findLane(upstream.peer.getLinkKey()) != upstream.peer ||
-		now.Sub(max(upstream.receivedAt, graft.startedAt)) > graftTimeout:
+		now.Sub(max(s.getProgressTime(upstream), graft.startedAt)) > graftTimeout:
 		s.replaceGraft(now)
 	case s.hasGraftFailed(now):
 		s.engine.failedFeedAt = now

@@ -25,10 +25,15 @@ func (s *Stream) hasGraftChild(child *peer) bool {
 	return slices.ContainsFunc(s.branches, func(b *branch) bool { return b.graft.isActive && (child == nil || b.peer == child) })
 }
 
+// getProgressTime returns when upstream last brought a packet, or a marker of a pause. A relay that forwards no packet may still forward markers.
+func (s *Stream) getProgressTime(upstream *upstream) monotime.Time {
+	return max(upstream.advancedAt, min(upstream.receivedAt, s.pause.confirmedAt))
+}
+
 // isFed reports whether the node has the stream from its input or from a parent that it relies on.
 func (s *Stream) isFed(now monotime.Time) bool {
 	return s.source != nil || (s.epoch != 0 && slices.ContainsFunc(s.upstreams, func(u *upstream) bool {
-		return u.isReliedOn && now.Sub(max(u.advancedAt, min(u.receivedAt, s.pause.confirmedAt))) < s.getSilenceTimeout()
+		return u.isReliedOn && now.Sub(s.getProgressTime(u)) < s.getSilenceTimeout()
 	}))
 }
 
