@@ -32,6 +32,8 @@ type graft struct {
 	distance           uint8
 	isAccepted         bool
 	startedAt, retryAt monotime.Time
+	// hasPlannedSubscription is set if the node relies on upstream for the plan too.
+	hasPlannedSubscription bool
 	// successor is a planned parent that works again. It takes over at reversionSequence.
 	successor         *peer
 	reversionSequence uint64
@@ -42,9 +44,17 @@ func (g *graft) isPending(now monotime.Time) bool {
 	return g != nil && g.upstream.advancedAt < g.startedAt && now.Sub(g.startedAt) < restoration.AttemptTime
 }
 
+// canRevertTo reports whether the node would rely on parent without the graft. The graft's own parent may send only a standby feed.
+func (g *graft) canRevertTo(parent *upstream) bool {
+	return parent.isReliedOn && (parent != g.upstream || g.hasPlannedSubscription)
+}
+
 // startGraft replaces the node's graft, if it has one.
 func (s *Stream) startGraft(now monotime.Time, parent candidate) {
-	s.cancelGraft(now)
+	// A cancellation would make the same parent end its own graft just before the new request needs it.
+	if s.graft != nil && s.graft.upstream.peer != parent.Neighbor {
+		s.cancelGraft(now)
+	}
 	e := s.engine
 	e.subscribeSerial++
 	e.counters.GraftCount++
@@ -169,9 +179,10 @@ func (s *Stream) updateGraft(now monotime.Time) monotime.Time {
 		return monotime.Never
 	}
 	upstream := graft.upstream
+	graft.hasPlannedSubscription = upstream.isReliedOn
 	upstream.isSubscribed, upstream.isReliedOn = true, true
 	if graft.successor != nil {
-		if successor := s.findUpstream(graft.successor); successor != nil && successor.isReliedOn && s.starvation.monitor == nil {
+		if successor := s.findUpstream(graft.successor); successor != nil && graft.canRevertTo(successor) && s.starvation.monitor == nil {
 			successor.needsSynchronization = true
 		} else {
 			graft.successor = nil
@@ -213,7 +224,7 @@ func (s *Stream) followPlannedMarker(now monotime.Time, upstream *upstream) bool
 	if !s.hasRecovered(now, upstream, graft.startedAt) {
 		return false
 	}
-	if graft.successor == nil && upstream.isReliedOn {
+	if graft.successor == nil && graft.canRevertTo(upstream) {
 		graft.successor = upstream.peer
 		graft.reversionSequence = s.log.Next()
 		s.scheduleUpdate(now)

@@ -74,7 +74,11 @@ func (e *Engine) answerGraft(now monotime.Time, peer *peer, request wire.Graft, 
 		e.counters.InvalidGrantCount++
 		branch = nil
 	case !isKnown:
+		replaced := branch
 		branch = e.admitGraft(now, peer, request)
+		if branch == nil && replaced != nil && replaced.graft.isActive {
+			replaced.endGraft(now)
+		}
 	}
 	reply := wire.GraftReply{Stream: request.From.Stream, Serial: request.Serial}
 	if branch != nil {
