@@ -14,6 +14,7 @@ import (
 var exemptFields = map[string]string{
 	".Position":                       "always changes",
 	".Revocations":                    "a restore keeps them",
+	".GrantKey":                       "changes nothing on air",
 	".ManagerClockOrigin":             "set by the node",
 	".Streams.IsScheduled":            "set by the node",
 	".Streams.IsBookedEnd":            "set by the node",
@@ -23,6 +24,7 @@ var exemptFields = map[string]string{
 	".Streams.CutStart":               "set by the node",
 	".Streams.Routes":                 "identified by Generation",
 	".Streams.ContributionRoutes":     "identified by Generation",
+	".Streams.Grant":                  "derived from the other fields and from GrantKey",
 	".Streams.LatestStart":            "a mark in the past",
 	".Streams.Output.Start":           "a mark in the past",
 	".Streams.Output.Intervals.Start": "a mark in the past",

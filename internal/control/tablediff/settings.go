@@ -27,6 +27,7 @@ func compareSettings(before, after nodeapi.Update) (effects effectList) {
 	effects.addIf(!before.IsDrained && after.IsDrained, "is drained")
 	// A restore keeps the revocations, and the position always changes.
 	before.Links, before.IsDrained, before.Streams, before.Revocations, before.Position = after.Links, after.IsDrained, after.Streams, after.Revocations, after.Position
+	before.GrantKey = after.GrantKey // It changes with the revocations, and interrupts no graft.
 	for _, field := range listChangedFields(before, after) {
 		effects = append(effects, "changes its "+field)
 	}
