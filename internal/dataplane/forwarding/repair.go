@@ -202,7 +202,7 @@ func (s *Stream) isRequestPending(now monotime.Time, current *hole) bool {
 
 func (s *Stream) sendRepairRequests(now monotime.Time, upstream *upstream, bounds streamlog.Range, purpose wire.RepairPurpose) {
 	bounds.To = min(bounds.To, max(upstream.next, upstream.start)) // The packets that it has not passed yet are on their way.
-	for run := range s.log.Holes(bounds) {
+	for run := range s.log.Holes(s.limitRepair(now, bounds)) {
 		s.repair.requests.Tokens--
 		request := wire.RepairRequest{From: s.getPacketID(run.From), Count: uint32(run.To - run.From), WasUnreadable: s.repair.hasUnreadable, Purpose: purpose}
 		upstream.peer.control.enqueue(now, request.Append(s.engine.sendBuffer[:0]))

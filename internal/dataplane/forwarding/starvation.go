@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/restoration"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/grant"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -43,6 +44,9 @@ type starvation struct {
 	since   monotime.Time
 	// hasSearched is set once the node has asked its neighbours in this starvation.
 	hasSearched bool
+	// probe is the packet that limitRepair last allowed in this starvation, at probedAt.
+	probe    streamlog.Range
+	probedAt monotime.Time
 }
 
 func (e *Engine) scheduleSilenceCheck(at monotime.Time) { e.silenceCheckAt = min(e.silenceCheckAt, at) }
@@ -100,6 +104,10 @@ func (s *Stream) getPosition() wire.PacketID {
 func (s *Stream) endStarvation(now monotime.Time) {
 	s.starvation.monitor = nil
 	s.starvation.hasSearched = false
+	if s.starvation.probedAt != 0 {
+		s.starvation.probedAt = 0
+		s.retryHoles(now)
+	}
 	for _, branch := range s.branches {
 		branch.sentNotice = restoration.Notice{}
 	}
@@ -141,6 +149,23 @@ func (s *Stream) ask(now monotime.Time, queryNumber int) {
 	if (queryNumber > 1 || !hasProbed) && s.needsOwnFeed() && !s.graft.isPending(now) {
 		s.startSearch(now)
 	}
+}
+
+// limitRepair returns the part of missing to request. A node that has long had no packet asks for one at the pace of its queries. If it
+// is the one that loses them, or is behind that one, its whole backlog would cross shared links again and again, and delay other receivers.
+func (s *Stream) limitRepair(now monotime.Time, missing streamlog.Range) streamlog.Range {
+	state := &s.starvation
+	if state.monitor == nil || now.Sub(state.monitor.Since) < plan.MaxGap || missing.IsEmpty() {
+		return missing
+	}
+	if now.Sub(state.probedAt) >= state.monitor.GetQueryInterval(now) {
+		state.probe = streamlog.Range{From: missing.From, To: missing.From + 1}
+		state.probedAt = now
+	}
+	if now != state.probedAt || missing.From != state.probe.From {
+		return streamlog.Range{}
+	}
+	return state.probe
 }
 
 func (b *branch) isReliedOn() bool { return b.flow.Class() != scheduler.Standby }
