@@ -16,8 +16,6 @@ import (
 const (
 	oraclePeriod       = 10 * Period
 	maxRestorationTime = time.Second
-	// tableCheckTime is how long a gateway that was cut off may wait for a second neighbour to confirm its table (I11).
-	tableCheckTime = time.Second
 	// maxYieldTime is how long a restoration may stay on an arc that a guarantee has filled, or in a loop.
 	maxYieldTime = 500 * time.Millisecond
 	// maxLingerTime is how long a restoration may outlast its feed or its use.
@@ -30,8 +28,6 @@ type restorationOracle struct {
 	receivers map[*receiver]*receiverRecord
 	// conditionStarts holds since when each condition that may last only briefly has held.
 	conditionStarts, previousStarts map[condition]monotime.Time
-	// isolatedAt holds when each node last had no usable link.
-	isolatedAt map[*node]monotime.Time
 	// restorationGaps holds the gaps of the receivers that neither tree reached, and that always had a path with room.
 	restorationGaps []time.Duration
 }
@@ -55,7 +51,7 @@ type receiverRecord struct {
 }
 
 func newRestorationOracle(network *Network) *restorationOracle {
-	oracle := &restorationOracle{network: network, receivers: map[*receiver]*receiverRecord{}, isolatedAt: map[*node]monotime.Time{}}
+	oracle := &restorationOracle{network: network, receivers: map[*receiver]*receiverRecord{}}
 	for _, s := range network.streams {
 		s.mayBreakPromises = true
 		for _, r := range s.receivers {
@@ -68,11 +64,6 @@ func newRestorationOracle(network *Network) *restorationOracle {
 func (o *restorationOracle) checkSample(sample *pathSample) {
 	o.previousStarts = o.conditionStarts
 	o.conditionStarts = map[condition]monotime.Time{}
-	for _, node := range o.network.nodes {
-		if !slices.ContainsFunc(o.network.graph.Neighbors(node.index), func(n topology.Neighbor) bool { return sample.isUsable[n.Arc] }) {
-			o.isolatedAt[node] = o.network.now
-		}
-	}
 	isNeeded := map[uint32]bool{}
 	for _, number := range slices.Sorted(maps.Keys(o.network.streams)) {
 		if s := o.network.streams[number]; s.committed != nil {
@@ -144,8 +135,7 @@ func (o *restorationOracle) checkReceivers(sample *pathSample, s *stream) (isNee
 func (o *restorationOracle) checkDelivery(r *receiver, record *receiverRecord, isRestorable, isPlanned bool) {
 	now := o.network.now
 	lag := now.Sub(r.sentAt)
-	awaitsTable := now.Sub(max(o.isolatedAt[r.site], o.isolatedAt[r.stream.source])) < tableCheckTime
-	if record.isHit && (!isRestorable || awaitsTable) {
+	if record.isHit && !isRestorable {
 		record.excusedAt = now
 		record.minLag = lag
 	}
@@ -166,8 +156,7 @@ func (o *restorationOracle) checkDelivery(r *receiver, record *receiverRecord, i
 		r.recordViolation("disturbed", "has a gap of %v or a loss, and no failure on its primary path", gap)
 	case gap > maxRestorationTime:
 		r.recordViolation("not restored", "has had a path with room and no message for %v", gap)
-	// A longer backlog shares the stream's rate with the newest packets, which other receivers need first.
-	case record.minLag < maxRestorationTime && lag-record.minLag > maxRestorationTime+maxLatencyBeyondBurst:
+	case lag-record.minLag > maxRestorationTime+maxLatencyBeyondBurst:
 		r.recordViolation("below its rate", "has fallen %v behind on a path with room", lag-record.minLag)
 	case isReliable && r.lostAfter != 0 && record.excusedAt < r.lostAfter:
 		r.recordViolation("lost in a restoration", "lacks the messages from %v ago", now.Sub(r.lostAfter))

@@ -18,8 +18,8 @@ import (
 
 var overlapScheduleCount = flag.Uint64("overlap-schedules", 40, "number of schedules with overlapping failures")
 
-// In these schedules, the nodes behind a relay that forwards nothing keep a graft.
-var blackholeSymptomsBySeed = map[uint64]string{1: ": restoration without a feed: "}
+// In these schedules, a receiver's backlog delays it or another receiver.
+var knownSymptomsBySeed = map[uint64]string{5: ": below its rate: ", 11: ": below its rate: "}
 
 // overlapSchedule starts two to four failures before it ends the first.
 type overlapSchedule struct {
@@ -107,7 +107,7 @@ func runOverlapSchedule(t *testing.T, seed uint64) {
 	if len(violations) == 0 {
 		return
 	}
-	knownSymptom, isKnown := blackholeSymptomsBySeed[seed]
+	knownSymptom, isKnown := knownSymptomsBySeed[seed]
 	isKnown = isKnown && !slices.ContainsFunc(violations, func(violation string) bool { return !strings.Contains(violation, knownSymptom) })
 	if symptom := errors.New(strings.Join(violations, "\n")); isKnown {
 		knownbug.TolerateFailure(t, "catch-up-after-a-partition", symptom)
