@@ -90,6 +90,8 @@ func newPeakCommand(name, summary string, load peak.Load) *cobra.Command {
 	cmd.Flags().Float64Var(&options.RateScale, "rate-scale", load.RateScale, "factor for all rates and capacities")
 	cmd.Flags().DurationVar(&options.Duration, "duration", 10*time.Second, "time from the end of the 15 s warm-up to the fault")
 	cmd.Flags().StringVar(&options.Fault, "fault", peak.DefaultFault, "kill or pause of the busiest relay, or one-way-cut of the busiest link")
+	cmd.Flags().StringSliceVar(&options.KillTargets, "kill", nil, "kill these `targets` at once in place of --fault: relays, or managers")
+	cmd.MarkFlagsMutuallyExclusive("fault", "kill")
 	cmd.Flags().Uint64Var(&options.NetworkSeed, "network-seed", 0, "generate a network and a peak of Palomar's size from this seed")
 	cmd.Flags().Float64Var(&options.CPULossPercent, "cpu-loss-percent", load.CPULossPercent, "percentage of the cores to take at the end of the warm-up")
 	cmd.Flags().DurationVar(&options.CPULossDuration, "cpu-loss-duration", time.Second, "how long to take them")

@@ -53,6 +53,8 @@ type Options struct {
 	NetworkSeed uint64
 	// Fault is a key of faults.
 	Fault string
+	// KillTargets, unless empty, replaces Fault by the kill of these targets at one instant.
+	KillTargets []string
 	// Duration is the time from the end of the warm-up to the fault.
 	Duration        time.Duration
 	CPULossDuration time.Duration
@@ -112,9 +114,15 @@ func (o Options) buildEmulation() (emulate.Options, error) {
 		}
 	}
 	last.AtSeconds = (warmUpTime + o.Duration).Seconds()
+	for _, target := range o.KillTargets {
+		events = append(events, workload.Event{AtSeconds: last.AtSeconds, Op: workload.OpKill, Fault: workload.Fault{Target: target}})
+	}
+	if len(o.KillTargets) == 0 {
+		events = append(events, last)
+	}
 	return emulate.Options{
 		Binary: o.Binary, ReportPath: o.ReportPath,
-		Topology: topology.ScaleCapacities(network, o.RateScale), Events: workload.ScaleRates(append(events, last), o.RateScale),
+		Topology: topology.ScaleCapacities(network, o.RateScale), Events: workload.ScaleRates(events, o.RateScale),
 	}, nil
 }
 

@@ -66,6 +66,11 @@ func TestOptionsSelectTheFaultAndTheNetwork(t *testing.T) {
 	if relays := generated.Topology.Relays; len(relays) != 60 || relays[0].ID == "nyc" {
 		t.Errorf("the relays are %v, expected 60 generated ones", relays)
 	}
+	options.KillTargets = []string{"r1", "r2"}
+	generated, err = options.buildEmulation()
+	if err != nil || len(generated.Events) != 102 || generated.Events[100].Fault.Target != "r1" || generated.Events[101].Op != workload.OpKill {
+		t.Errorf("two kill targets give %d events and the error %v, expected two kills after 100 creates", len(generated.Events), err)
+	}
 	options.Fault = "flood"
 	if _, err := options.buildEmulation(); err == nil || !strings.Contains(err.Error(), `--fault is "flood"`) {
 		t.Errorf("an unknown fault gives the error %v", err)
