@@ -33,6 +33,7 @@ The testers and reviewers that the entries mention are language models that had 
 - [Standby feeds and a guaranteed latency](standby-feeds.md)
 - [Recovering in order](in-order-resumption.md)
 - [Restoration](restoration.md)
+- [Signed grants](signed-grants.md)
 - [The backlog after a partition](catch-up-after-a-partition.md)
 - [Re-protection after a failure](reprotection.md)
 - [Cut-off receivers, and the order of re-protection](reconnection.md)

@@ -45,8 +45,7 @@ when a new feed has failed and no stream at all has had a packet.
 A grant first named the oldest generation in the server's own table. A bypass omits the receivers that it does not help, so a relay that had only the bypass
 took them for removed, and one stayed dark on real processes. The managers now name the stream's oldest generation in each entry.
 
-A grant is not signed. A signature would add 64 bytes to each offer, a verification for each stream in the loop of a relay in the middle of a failover, and a key of the managers
-that tables do not have. Putting every stream's grant in every relay's table would break I18. So both ends read their own sealed tables, and the relays between them trust their neighbours.
+The first grants had no signature, which let any relay obtain any stream. See [signed grants](signed-grants.md).
 
 ## Search against a link-state view
 
