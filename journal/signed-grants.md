@@ -34,7 +34,7 @@ a relay that a change removes from the plan still gets entries during that chang
 | | Without grants | With |
 | --- | --- | --- |
 | Admission | 15.0 to 15.3 ms | 14.7 to 15.7 ms |
-| The updates of all 360 nodes | 4.8 to 5.0 ms | 4.9 to 5.3 ms |
+| The updates of all 200 nodes | 4.8 to 5.0 ms | 4.9 to 5.3 ms |
 | Sealed records | 53 kB | 82 kB |
 
 A generation is signed once, by the first table that needs it. The rest of the 5% is the 76 bytes in each entry and in each neighbour's copy.

@@ -6,10 +6,13 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 	"github.com/palomar-broadcast/treecast/internal/must"
@@ -100,7 +103,7 @@ func sweepRestorations(t *testing.T, listCases func(*topology.Graph) [][]topolog
 	for index := 0; index < len(cases); index += *restorationStride {
 		t.Run(fmt.Sprint("case=", index), func(t *testing.T) {
 			t.Parallel()
-			network := startWorkload(t, workload.PalomarTopology, workload.PalomarPeak, *palomarRateScale)
+			network := startPlannedPeak(t)
 			network.KillManager()
 			results[index] = measureRestoration(t, network, cases[index])
 			if violations := network.Violations(); len(violations) > 0 {
@@ -108,6 +111,34 @@ func sweepRestorations(t *testing.T, listCases func(*topology.Graph) [][]topolog
 			}
 		})
 	}
+}
+
+func scalePalomar() api.Topology {
+	return topology.ScaleCapacities(must.Get(topology.Parse("topology", workload.PalomarTopology)), *palomarRateScale)
+}
+
+// getPeakLogEntry plans the peak once for all cases, which saves a quarter of their time.
+var getPeakLogEntry = sync.OnceValue(func() []byte {
+	network := must.Get(New(scalePalomar(), Options{Seed: 1}))
+	var commands []*state.Command
+	for _, event := range workload.ScaleRates(must.Get(workload.Parse("workload", workload.PalomarPeak)), *palomarRateScale) {
+		if event.Op == workload.OpCreate {
+			commands = append(commands, must.Get(network.execute(admission.CreateStream{ID: event.ID, Spec: event.Spec})).Command)
+		}
+	}
+	return must.Get(state.EncodeCommands(commands))
+})
+
+// startPlannedPeak is startWorkload for Palomar's peak.
+func startPlannedPeak(t *testing.T) *Network {
+	commands := must.Get(state.DecodeCommands(getPeakLogEntry()))
+	network := startNetwork(t, scalePalomar(), 1)
+	for _, command := range commands {
+		submitRequest(t, network, admission.CommandFunc(func(admission.Input) *state.Command { return command }))
+	}
+	waitUntilActive(t, network)
+	network.Run(300 * time.Millisecond)
+	return network
 }
 
 // measureRestoration kills relays, and watches for 1.2 s, or from 600 ms on until every connected receiver has caught up.
