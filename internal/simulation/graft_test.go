@@ -166,3 +166,33 @@ func TestGraftNeedsAGenerationThatIsStillValid(t *testing.T) {
 		}
 	}
 }
+
+// A node counts as overloaded for 2 s after each lag, and so at all times on a busy host.
+func TestFailureIsRestoredAcrossNodesThatHaveLagged(t *testing.T) {
+	t.Parallel()
+	for _, laggingIDs := range [][]string{{"a2"}, {"c3"}, {"in", "a1", "b1", "a2", "b2", "c1", "c3", "c5", "out"}} {
+		network := startThreePaths(t, buildThreePaths(20), Options{Seed: 1}, 0)
+		network.KillManager()
+		network.SetMaxGap(maxRestorationTime)
+		for index := range 8 {
+			if index == 2 {
+				if count := network.TakeTraffic().QueryCount; count > 0 {
+					t.Errorf("the lag of %v alone has caused %d queries", laggingIDs, count)
+				}
+				setPlannedPathsCut(network, true)
+			}
+			for _, phase := range []struct{ lag, duration time.Duration }{{overloadLag, 30 * time.Millisecond}, {0, 470 * time.Millisecond}} {
+				for _, id := range laggingIDs {
+					network.getNode(id).minLag = phase.lag
+				}
+				network.Run(phase.duration)
+			}
+		}
+		if network.getNode(laggingIDs[0]).engine.Counters().OverloadTime == 0 || len(listGraftedStreams(network)) != 1 {
+			t.Errorf("with a lag at %v, streams %v are grafted, expected an overload and one graft", laggingIDs, listGraftedStreams(network))
+		}
+		setPlannedPathsCut(network, false)
+		network.WaitForRecovery()
+		checkPromises(t, network)
+	}
+}

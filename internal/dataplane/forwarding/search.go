@@ -61,7 +61,7 @@ func (s *Stream) startSearch(now monotime.Time) {
 	s.starvation.hasSearched = true
 	s.engine.sendQuery(now, wire.Query{
 		Position: s.getPosition(), Generation: s.selectGrant().Generation, HopLimit: hopLimit,
-		MaxAge: s.starvation.monitor.GetQueryInterval(now) / 2,
+		MaxAge: s.starvation.monitor.GetQueryInterval(now) / 2, FollowsFailure: s.hasLostFeeds(now),
 	})
 }
 
@@ -78,15 +78,22 @@ func (e *Engine) sendQuery(now monotime.Time, query wire.Query) {
 			continue
 		}
 		peer := first.lanes.selectLane(number)
-		if peer.canCarryGraft() && (peer.entry.AllowsGrafts || stream.hasPlannedParent(peer)) {
+		if peer.canCarryQuery(query) && (peer.entry.AllowsGrafts || stream.hasPlannedParent(peer)) {
 			e.counters.QueryCount++
 			peer.control.enqueue(now, frame)
 		}
 	}
 }
 
-// canCarryGraft reports whether the link delivers in time, and both its ends have CPU time to spare (I14).
-func (p *peer) canCarryGraft() bool { return p.health >= link.WaitingToRestore && !p.isOverloaded }
+// canCarryGraft reports whether the link delivers in time, and both its ends keep up at present (I14).
+func (p *peer) canCarryGraft() bool {
+	return p.health >= link.WaitingToRestore && !p.isLagging && p.load.MinPrecedence == 0
+}
+
+// canCarryQuery keeps a query that lateness may have caused away from a node that has recently lagged.
+func (p *peer) canCarryQuery(query wire.Query) bool {
+	return p.canCarryGraft() && (query.FollowsFailure || !p.isOverloaded)
+}
 
 // hasPlannedParent accepts a nil stream.
 func (s *Stream) hasPlannedParent(peer *peer) bool {
@@ -103,7 +110,7 @@ func (p *peer) mayGetGraft(stream *Stream) bool {
 func (e *Engine) receiveQuery(now monotime.Time, peer *peer, query wire.Query) {
 	number := query.Position.Stream
 	switch stream := e.streams[number]; {
-	case query.HopLimit == 0 || !peer.canCarryGraft() || !peer.mayGetGraft(stream):
+	case query.HopLimit == 0 || !peer.canCarryQuery(query) || !peer.mayGetGraft(stream):
 	case stream != nil && stream.isFed(now):
 		terms := stream.getTerms()
 		if query.Generation >= terms.MinGeneration && stream.isAhead(now, query.Position) && peer.hasRoom(number, terms) {

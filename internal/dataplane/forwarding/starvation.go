@@ -53,7 +53,8 @@ func (e *Engine) scheduleSilenceCheck(at monotime.Time) { e.silenceCheckAt = min
 
 // checkSilences schedules the update of each stream that has become starved. A node that was late blames no parent (I14).
 func (e *Engine) checkSilences(now monotime.Time, pause time.Duration) {
-	if pause >= plan.MaxLateness || e.load.isOverloaded() {
+	isOverloaded := e.load.isOverloaded()
+	if pause >= plan.MaxLateness || (isOverloaded && !slices.ContainsFunc(e.peers, (*peer).isDown)) {
 		e.silenceCheckAt = now.Add(restoration.NoticeTime)
 	}
 	if now < e.silenceCheckAt {
@@ -63,6 +64,10 @@ func (e *Engine) checkSilences(now monotime.Time, pause time.Duration) {
 	var starved []*Stream
 	for _, stream := range e.timers {
 		if !stream.starvation.isWatched || stream.starvation.monitor != nil {
+			continue
+		}
+		if isOverloaded && !stream.hasLostFeeds(now) {
+			e.scheduleSilenceCheck(now.Add(restoration.NoticeTime))
 			continue
 		}
 		since := stream.getSilenceStart()
@@ -78,6 +83,18 @@ func (e *Engine) checkSilences(now monotime.Time, pause time.Duration) {
 	for _, stream := range starved {
 		stream.scheduleUpdate(now)
 	}
+}
+
+func (p *peer) isDown() bool { return p.session != nil && p.health == link.Down }
+
+// hasLostFeeds reports whether the link to a parent is down, and each other parent that the node relies on has given up. That is
+// no effect of an overload, and the stream's return only restores the load that the node had, as a detour does.
+func (s *Stream) hasLostFeeds(now monotime.Time) bool {
+	mayDeliver := func(u *upstream) bool {
+		hasGivenUp := u.noticeAt > u.advancedAt && !u.notice.IsLate && now >= u.notice.HoldEnd
+		return u.isReliedOn && !u.peer.isDown() && !hasGivenUp
+	}
+	return slices.ContainsFunc(s.upstreams, func(u *upstream) bool { return u.peer.isDown() }) && !slices.ContainsFunc(s.upstreams, mayDeliver)
 }
 
 // getSilenceStart ignores a standby feed, which may yield at any time and is not repaired.
@@ -132,7 +149,7 @@ func (s *Stream) updateStarvation(now monotime.Time) monotime.Time {
 	for _, upstream := range s.upstreams {
 		upstream.awaitsPacket = true
 	}
-	actions := state.monitor.Step(now, s.describeSituation())
+	actions := state.monitor.Step(now, s.describeSituation(now))
 	s.sendNotices(now, actions.Notice)
 	if actions.QueryNumber > 0 {
 		s.ask(now, actions.QueryNumber)
@@ -170,9 +187,10 @@ func (s *Stream) limitRepair(now monotime.Time, missing streamlog.Range) streaml
 
 func (b *branch) isReliedOn() bool { return b.flow.Class() != scheduler.Standby }
 
-func (s *Stream) describeSituation() restoration.Situation {
+func (s *Stream) describeSituation(now monotime.Time) restoration.Situation {
+	mayBeLate := !s.hasLostFeeds(now)
 	situation := restoration.Situation{
-		IsLate:    s.engine.load.isOverloaded(),
+		IsLate:    mayBeLate && s.engine.load.isOverloaded(),
 		IsPassive: !slices.ContainsFunc(s.routes, (*route).hasDependents),
 	}
 	for _, upstream := range s.upstreams {
@@ -191,7 +209,7 @@ func (s *Stream) describeSituation() restoration.Situation {
 			feed.Notice = upstream.notice
 		}
 		situation.Feeds = append(situation.Feeds, feed)
-		situation.IsLate = situation.IsLate || (!feed.IsSuspected && peer.isOverloaded)
+		situation.IsLate = situation.IsLate || (mayBeLate && !feed.IsSuspected && peer.isOverloaded)
 	}
 	return situation
 }

@@ -50,10 +50,10 @@ type Search[Neighbor comparable] struct {
 	offers []Candidate[Neighbor]
 	// failures holds the neighbours to avoid, each with the time of its failure.
 	failures []Candidate[Neighbor]
-	// The latest query left at sentAt, with sentHopLimit.
-	sentAt       monotime.Time
-	sentHopLimit uint8
-	usedAt       monotime.Time
+	// sent is the latest query, which left at sentAt.
+	sent   wire.Query
+	sentAt monotime.Time
+	usedAt monotime.Time
 }
 
 // IsExpired reports whether the search holds nothing that still counts.
@@ -64,11 +64,12 @@ func (s *Search[Neighbor]) IsExpired(now monotime.Time) bool {
 // ClaimQuery reports whether the node must send query, or whether a recent one replaces it.
 func (s *Search[Neighbor]) ClaimQuery(now monotime.Time, query wire.Query) bool {
 	s.usedAt = now
-	if query.HopLimit == 0 || (now.Sub(s.sentAt) < max(query.MaxAge, minQueryInterval/2) && s.sentHopLimit >= query.HopLimit) {
+	reachesAsFar := s.sent.HopLimit >= query.HopLimit && (s.sent.FollowsFailure || !query.FollowsFailure)
+	if query.HopLimit == 0 || (now.Sub(s.sentAt) < max(query.MaxAge, minQueryInterval/2) && reachesAsFar) {
 		return false
 	}
 	s.sentAt = now
-	s.sentHopLimit = query.HopLimit
+	s.sent = query
 	return true
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	querySize = packetIDEnd + 7
+	querySize = packetIDEnd + 8
 	offerSize = packetIDEnd + 1 + termsSize
 	termsSize = 26
 )
@@ -23,12 +23,14 @@ type Query struct {
 	HopLimit uint8
 	// MaxAge is the age up to which another asker's query can replace this one.
 	MaxAge time.Duration
+	// FollowsFailure is set if the asker has lost a parent's link, so that lateness cannot explain its silence.
+	FollowsFailure bool
 }
 
 // Append appends the encoded frame to buffer.
 func (q Query) Append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(q.Position.append(buffer, FrameQuery, querySize), q.Generation)
-	return appendDuration(append(buffer, q.HopLimit), q.MaxAge)
+	return append(appendDuration(append(buffer, q.HopLimit), q.MaxAge), encodeBool(q.FollowsFailure))
 }
 
 // ParseQuery decodes a Query frame.
@@ -36,6 +38,7 @@ func ParseQuery(frame []byte) Query {
 	fields := frame[packetIDEnd:]
 	return Query{
 		Position: parsePacketID(frame), Generation: binary.BigEndian.Uint32(fields), HopLimit: fields[4], MaxAge: parseDuration(fields[5:]),
+		FollowsFailure: fields[7] != 0,
 	}
 }
 

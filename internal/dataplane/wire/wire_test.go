@@ -37,7 +37,7 @@ var (
 		Resumed{First: sampleID, Generation: 3, MarkerSerial: 1 << 40, Delay: time.Second},
 		Starved{Stream: 1, HoldOff: 300 * time.Millisecond, IsLate: true},
 		DetourProbe{Position: sampleID, Generation: 3, HopLimit: 4},
-		Query{Position: sampleID, Generation: 3, HopLimit: 7, MaxAge: 30 * time.Millisecond},
+		Query{Position: sampleID, FollowsFailure: true, Generation: 3, HopLimit: 7, MaxAge: 30 * time.Millisecond},
 		Offer{Next: sampleID, Distance: 2, Terms: sampleTerms},
 		Graft{From: sampleID, Serial: 9, Distance: 2, Grant: sampleGrant},
 		GraftReply{Stream: 1, Serial: 9, IsAccepted: true, Terms: sampleTerms},
