@@ -18,8 +18,8 @@ import (
 
 var overlapScheduleCount = flag.Uint64("overlap-schedules", 40, "number of schedules with overlapping failures")
 
-// In these schedules, a receiver's backlog delays it or another receiver.
-var knownSymptomsBySeed = map[uint64]string{5: ": below its rate: ", 11: ": below its rate: "}
+// In this schedule, a backlog shares the rate of a full link with the live stream of another receiver.
+var knownSymptomsBySeed = map[uint64]string{5: ": below its rate: "}
 
 // overlapSchedule starts two to four failures before it ends the first.
 type overlapSchedule struct {
