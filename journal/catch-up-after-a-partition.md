@@ -72,4 +72,4 @@ The probable cause of that loss was a relay that had only a bypass generation, a
 ## Exemptions that were removed
 
 For a while the emulator's checker waived P3 during a catch-up and beside a blackhole, and gave a gateway that had been cut off one more second under P5.
-An independent review found them looser than the promises, so they are gone. The runs in this entry were judged with some of them and have not been repeated. The simulation's oracle still allows that second.
+An independent review found them looser than the promises, so they are gone. The runs in this entry were judged with some of them and have not been repeated.

@@ -72,9 +72,33 @@ The view ran at e6726aa1, which has the first two.
 With 30 priority schedules, 100 overload schedules and 20 with random stalls, before and after the first version: 1,051 and 1,052 streams kept every promise under the priority schedules, and
 11,741 and 11,641 detours started. All passed.
 
+## Under the strict oracle
+
+The oracle of the overlapping failures had given a cut-off gateway one more second, and had skipped the rate of a receiver with a long backlog. Without both, 24 of 240 unsharded schedules failed.
+
+| Cause | Fix | Failures left, of 240 |
+| --- | --- | --- |
+| A gateway waited 1 s for a link that stayed down, and a graft behind a blackhole lived on its markers | It waits 500 ms, which is ten attempts at a handshake. Only a packet or a pause keeps a graft | 8 |
+| A graft over a backup arc took the markers of that arc's standby feed for the plan's recovery, and ended. A blackhole and its children requested their whole backlog without end | Only a parent that the plan relies on ends a graft. A node that has starved for 300 ms requests one packet at a time | 4 |
+
+Those four fell behind during a catch-up. The [catch-up in windows](catch-up-after-a-partition.md) removed three. In seed 5, a link with 8% idle capacity carries both a backlog and another receiver's live stream.
+The oracle takes the stream's own reservation for room, so it stays marked.
+
+The shorter wait has a price: a gateway whose only up-to-date neighbour answers 0.5 to 1 s after an outdated one now runs on the old table until then.
+
+## At the peak's load
+
+The first run on real processes left 137 receivers dark for good, where the simulation restored all. Nearly all were behind the busiest surviving relay, which had lost both its parents.
+A node counts as overloaded for 2 s after each lag, and then did not search. A simulation in which that node lags for 30 ms twice a second has the same symptom.
+
+A link that is down is no effect of lateness, and the stream's return only restores the node's earlier load. Such a node now asks, and its query crosses every link without a present lag.
+All other queries still avoid a node that has lagged in the last 2 s.
+
 ## What remains
 
 - In the two pairs that were traced, every receiver that stayed dark had no path with room. Planned detours filled about half of each link into the region, and grafts yield to them.
 - The hold-offs of 300 to 600 ms probably set the tail of the gaps. They apply where the top of a subtree finds no path.
-- In a few of 100 schedules with overlapping failures, a receiver falls behind although it has a path: behind a blackhole whose repair requests never end, or in the catch-up after an outage of seconds.
+- The managers do not know the grafts. With four relays dead in turn on 18, their protected bypasses filled the links: two grafted receivers went dark for good, and three waited 3 s. Without managers the gaps stayed below 400 ms.
+  The leader would need the grafts' load on each arc in its planning ledger.
+- In overlap seed 1000000022, a relay returns from a pause of 6 s and replays 300 packets in order, so the receiver's older backlog starts over 1 s late.
 - Several older tests flipped while this was built, because they depend on exact timing. `TestLinkTestAddsOneRoundTripBehindALongThinPolicer` loses a message at 11 of 40 start offsets without restoration.

@@ -5,7 +5,7 @@
 The serving relay wrote a grant from its own table and gave it to whoever asked. So a compromised relay could obtain any stream with one query, and could invent
 a priority to take idle capacity. The asker must present something that only the plan's nodes have.
 
-Constraints: any manager seals tables, a relay may get a hundred grafts in the first 200 ms of a failure, and no manager need be alive then.
+Constraints: any manager seals tables, a failure starts hundreds of grafts within 200 ms, and no manager need be alive then.
 
 ## Options
 
