@@ -106,6 +106,7 @@ func TestOverloadSchedules(t *testing.T) { runSeeds(t, *overloadScheduleCount, c
 func TestOverloadSeedsThatFoundDefects(t *testing.T) {
 	t.Parallel()
 	checkOverloadSchedule(t, 34)  // a catch-up that becomes urgent loses its queued repairs
+	checkOverloadSchedule(t, 44)  // a gateway marks its own repair as a shared catch-up, which a full link starves
 	checkOverloadSchedule(t, 576) // repeated requests make a third of a long repair duplicates
 	checkOverloadSchedule(t, 721) // deferred streams return too slowly after a stall
 }

@@ -137,8 +137,9 @@ func (s *Stream) addSkippedPackets(now monotime.Time, peer *peer, end uint64) {
 	if s.output == nil && ((end-next > smallHoleSize && isAfterOutage) || s.hasOnlyStandbyFeeds()) {
 		needed.dueAt = monotime.Never
 	}
-	// A relay that forwards nothing may still forward markers.
-	if isAfterLongOutage || (end-next > smallHoleSize && s.log.Get(next-1) == nil && now.Sub(s.getPacketTime()) > relayCacheTime) {
+	// A parent that forwards nothing may still forward markers.
+	followsHole := s.output == nil && s.log.Base() < next && s.log.Get(next-1) == nil
+	if isAfterLongOutage || (followsHole && end-next > smallHoleSize && now.Sub(s.getPacketTime()) > relayCacheTime) {
 		needed.purpose = wire.RepairSharedCatchUp
 	}
 	needed.bounds = streamlog.Range{From: min(max(next, s.findChildrenPosition()), end), To: end}
