@@ -91,6 +91,8 @@ A taker now leaves at the time of its release, unless the next stream waits for 
 | An output that the owner got during a take stayed silent (seed 5064) | It waited for a cut that had passed |
 | The history counted a late start's backlog as lost | It subtracts the delay that the span has since made up |
 
+One fault is open (seed 7262). The return has no mark, so an owner that joins behind a relay which lags airs that relay's backlog. Its source would have to mark the ends of the takes too.
+
 ## Measurements
 
 | Test | Result |

@@ -1,14 +1,17 @@
 package simulation
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/simulation/oracle"
 )
 
@@ -139,4 +142,20 @@ func TestTakeSeedsThatFoundDefects(t *testing.T) {
 			runTakeSchedule(t, seed)
 		})
 	}
+}
+
+func TestOwnerReturnsOnTimeBehindARelayThatLags(t *testing.T) {
+	t.Parallel()
+	runCombinedChannels(t, 7262, func(p *process) {
+		p.markKnownBug = func(violations []oracle.Violation) []oracle.Violation {
+			var symptom error
+			if len(violations) > 0 && strings.HasPrefix(violations[0].String(), "late: g4:10011 got p2#") {
+				symptom = errors.New(violations[0].String())
+				violations = violations[1:]
+			}
+			knownbug.ExpectFailure(t, "takes", symptom)
+			return violations
+		}
+		p.runRegionalSwitch()
+	})
 }
