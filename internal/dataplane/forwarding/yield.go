@@ -158,7 +158,9 @@ func (s *Stream) findJoinPosition(now monotime.Time, id wire.PacketID) wire.Pack
 	first, firstAt := s.access.first, s.access.firstAt
 	isStart := s.entry.CutStart != 0 && s.access.latest.Start >= int64(s.entry.CutStart) && !s.access.latest.IsPicture
 	isTimely := firstAt >= s.cut.requestedAt.Add(-plan.MaxLateness) && now.Sub(firstAt) <= plan.MaxGap
-	if s.epoch == 0 && isStart && isTimely && first.Epoch == id.Epoch && !s.precedesYield(first) {
+	// The relays of a new route have just joined too. A repair from further up would pause the outputs.
+	hadRoute := slices.ContainsFunc(s.routes, func(r *route) bool { return firstAt.Sub(r.installedAt) > plan.MaxGap })
+	if s.epoch == 0 && isStart && isTimely && hadRoute && first.Epoch == id.Epoch && !s.precedesYield(first) {
 		id.Sequence = min(id.Sequence, first.Sequence)
 	}
 	return id
