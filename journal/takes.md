@@ -89,6 +89,8 @@ A taker now leaves at the time of its release, unless the next stream waits for 
 | A gateway that had missed a take aired the owner after its restart | It had subscribed by the table on its disk. It now drops what it has held |
 | An owner whose source had restarted during the take returned at twice its latency (seed 5190) | It joined at packet 0, which was no discontinuity, so the playout clock was the previous process's |
 | An output that the owner got during a take stayed silent (seed 5064) | It waited for a cut that had passed |
+| A gateway rejected its table from its partner (seed 7170) | A record had changed and changed back, and the partner had seen neither. A merge now prefers the listed revision to a newer one, and an incomplete download is repeated in full |
+| The longest pause of 120 sites rose from 35 to 144 ms | An immediate take joined at the announced packet, which its new relays had to repair. On a new route it joins at the newest one, with 44 ms |
 | The history counted a late start's backlog as lost | It subtracts the delay that the span has since made up |
 
 One fault is open (seed 7262). The return has no mark, so an owner that joins behind a relay which lags airs that relay's backlog. Its source would have to mark the ends of the takes too.
@@ -97,7 +99,7 @@ One fault is open (seed 7262). The return has no mark, so an owner that joins be
 
 | Test | Result |
 | --- | --- |
-| `go test ./internal/simulation -v -run Switches120`: 120 sites on circuits that hold one feed, latency 400 ms | The last decoder switched 545 ms after the request. The longest pause was 35 ms |
+| `go test ./internal/simulation -v -run Switches120`: 120 sites on circuits that hold one feed, latency 400 ms | The last decoder switched 545 ms after the request. The longest pause was 44 ms |
 | `go test ./internal/simulation -v -run MPEGTS`: H.264 with B-frames and AAC, 30 cuts | ffmpeg decodes only pictures of the two sources, and reports nothing but the timestamps' jumps. Pauses of 62 to 130 ms |
 | 120 sites as real processes of `treecast up` on 32 cores, circuits of 1 Mbit/s, latency 400 ms, a message each 25 ms | The last decoder switched 0.47, 0.49, 0.49 and 0.50 s after two takes and two releases. The longest pause was 105 ms, and 64 ms at a site outside the take. Nothing was lost or repeated |
 | `go test ./test -v -run RegionalSwitching`: real processes, paths that differ by 40 ms | The longest gap at a decoder was 50 ms, and 13 ms at a site outside the take |

@@ -126,13 +126,19 @@ func (t *Table) selectCertificates(next *nodeapi.SealedTable) [][]byte {
 }
 
 // addRecord ignores a record that the manifest does not list, that is newer than
-// the manifest, or of which the table has a newer copy.
+// the manifest, or of which the table has a better copy. The listed revision precedes a newer one, because a record can change back.
 func (t *Table) addRecord(number uint32, record *storedRecord) {
 	index, isListed := t.findIndex(number)
 	if !isListed || record.origin.sealedAt.Compare(t.position) > 0 {
 		return
 	}
-	if entry := &t.manifest[index]; entry.record == nil || entry.record.origin.sealedAt.Compare(record.origin.sealedAt) < 0 {
+	entry := &t.manifest[index]
+	isBetter := entry.record == nil || entry.record.origin.sealedAt.Compare(record.origin.sealedAt) < 0
+	isCurrent := manifestEntry{version: entry.version, record: record}.isCurrent(t.position.Epoch)
+	if isCurrent != entry.isCurrent(t.position.Epoch) {
+		isBetter = isCurrent
+	}
+	if isBetter {
 		entry.record = record
 	}
 }

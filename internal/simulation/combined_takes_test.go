@@ -135,6 +135,7 @@ func TestTakeSeedsThatFoundDefects(t *testing.T) {
 		"the next taker's source cannot reach the managers":              179,
 		"the owner's source restarts during a take":                      5190,
 		"an output that is lent after the cut waits for another":         5064,
+		"a partner's table omits a record that has changed back":         7170,
 		"a silent owner delays the return":                               947,
 	} {
 		t.Run(defect, func(t *testing.T) {

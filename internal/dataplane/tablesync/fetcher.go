@@ -1,6 +1,7 @@
 package tablesync
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -89,6 +90,7 @@ func (r *Replica) receiveChunk(now monotime.Time, sender *neighbor, f *fetcher, 
 	if f.download == nil {
 		return
 	}
+	asked := f.download.request
 	data, isDone := f.download.addChunk(now, received)
 	if !isDone {
 		return
@@ -98,6 +100,11 @@ func (r *Replica) receiveChunk(now monotime.Time, sender *neighbor, f *fetcher, 
 		return
 	}
 	position, err := r.mergeDownload(owner, data)
+	// If a record has changed and changed back, the neighbour may have seen neither, and so has omitted it as old.
+	if errors.Is(err, errIncompleteTable) && asked.Since != (nodeapi.Position{}) {
+		f.download = r.newDownload(now, request{IsForSenderTable: asked.IsForSenderTable})
+		return
+	}
 	if err != nil {
 		f.retryAt = now.Add(rejectionDelay)
 		r.reportError(fmt.Errorf("table of %s from %s: %w", owner, sender.id, err))

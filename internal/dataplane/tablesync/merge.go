@@ -8,6 +8,8 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/sealedtable"
 )
 
+var errIncompleteTable = errors.New("the table lacks records that its manifest lists")
+
 // mergeSnapshot adds a table that came from a neighbour or the disk. An older one changes nothing.
 func (r *Replica) mergeSnapshot(snapshot *nodeapi.SealedTable) error {
 	table, err := sealedtable.NewTable(snapshot)
@@ -41,7 +43,7 @@ func (r *Replica) mergeOwnTable(table *sealedtable.Table) error {
 	merged := r.own.getTable().Merge(table)
 	isComplete := merged.IsComplete()
 	if !merged.HasCurrentRecord(nodeapi.SettingsNumber) || (r.config.IsGateway && !isComplete) {
-		return errors.New("the table lacks records that its manifest lists")
+		return errIncompleteTable
 	}
 	if isComplete {
 		r.position = merged.Position()
