@@ -36,6 +36,8 @@ func TestPageShowsFaults(t *testing.T) {
 		{"FailedLinkTest", checkFailedLinkTest},
 		{"DeadRelay", checkDeadRelay},
 		{"UnresponsiveManager", checkUnresponsiveManager},
+		{"DroppedResponses", checkDroppedResponses},
+		{"ExpiryWithinATick", checkExpiryWithinATick},
 		{"LostQuorum", checkLostQuorum},
 		{"EncoderFaults", func(f fixture) { checkEncoderFaults(f, sender) }},
 	} {
@@ -218,15 +220,37 @@ func (f fixture) requireAgeShown() {
 
 func checkUnresponsiveManager(f fixture) {
 	f.cluster.ApplyFault("pause", f.servingManager)
+	defer f.cluster.ApplyFault("resume", f.servingManager)
 	f.requireAgeShown()
-	f.cluster.ApplyFault("resume", f.servingManager)
-	f.waitForGreen(newsRow)
+}
 
+func checkDroppedResponses(f fixture) {
 	f.proxy.setDropping(true)
 	f.requireAgeShown()
 	f.saveScreenshot("stale")
 	f.proxy.setDropping(false)
 	f.waitForCount("#connection-error", 0)
+}
+
+// checkExpiryWithinATick lets the data expire between the first and the second reading of the clock in each tick.
+func checkExpiryWithinATick(f fixture) {
+	const compareBannerWithColours = `new Promise((resolve) => {
+		const readClock = Date.now;
+		let readingCount = 0;
+		Date.now = () => {
+			queueMicrotask(() => { readingCount = 0; });
+			return readClock() + (readingCount++ > 0 ? 10000 : 0);
+		};
+		setTimeout(() => {
+			Date.now = readClock;
+			const hasBanner = document.getElementById("connection-error").innerText.includes(" s old");
+			resolve(hasBanner === document.getElementById("application").classList.contains("stale"));
+		}, %d);
+	})`
+	const observationMs = 350 // three ticks
+	if !evaluateScript[bool](f.browser, compareBannerWithColours, observationMs) {
+		f.test.Fatal("the banner and the colours disagree on whether the data is old")
+	}
 }
 
 func checkLostQuorum(f fixture) {

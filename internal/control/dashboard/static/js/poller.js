@@ -20,6 +20,7 @@ export class Poller {
   #valueRequestedAt = Date.now();
   #valueReceivedAt = Date.now();
   #nextRequestAt = 0;
+  #isStale = false;
   /** @type {AbortController | null} */
   #pending = null;
 
@@ -35,9 +36,9 @@ export class Poller {
     this.#options = options;
   }
 
-  /** @returns {boolean} */
+  /** @returns {boolean} whether the document was out of date at the latest tick, so that all parts of the page agree */
   isStale() {
-    return Date.now() - this.#options.intervalMs > Math.min(this.#valueReceivedAt + maxArrivalDelayMs, this.#valueRequestedAt + maxRequestDelayMs);
+    return this.#isStale;
   }
 
   /** @returns {string} a sentence with the age of the document */
@@ -48,8 +49,10 @@ export class Poller {
 
   /** Starts a read if one is due. The mark depends on the clock alone, so a request that never ends cannot delay it. */
   handleTick() {
+    const expiresAt = Math.min(this.#valueReceivedAt + maxArrivalDelayMs, this.#valueRequestedAt + maxRequestDelayMs);
+    this.#isStale = Date.now() > expiresAt + this.#options.intervalMs;
     const element = getElement(this.#options.elementId);
-    if (element.classList.toggle("stale", this.isStale() || (!this.value && this.problem !== ""))) {
+    if (element.classList.toggle("stale", this.#isStale || (!this.value && this.problem !== ""))) {
       element.dataset.staleness = this.describeAge();
     }
     if (!this.#pending && performance.now() >= this.#nextRequestAt) {
