@@ -33,7 +33,6 @@ The testers and reviewers that the entries mention are language models that had 
 - [Standby feeds and a guaranteed latency](standby-feeds.md)
 - [Recovering in order](in-order-resumption.md)
 - [Restoration](restoration.md)
-- [Signed grants](signed-grants.md)
 - [The backlog after a partition](catch-up-after-a-partition.md)
 - [Re-protection after a failure](reprotection.md)
 - [Cut-off receivers, and the order of re-protection](reconnection.md)
@@ -125,6 +124,7 @@ The testers and reviewers that the entries mention are language models that had 
 - [Node credentials and their renewal](credentials.md)
 - [Revocation, rotation and expiry](revocation.md)
 - [Scoped tokens](scoped-tokens.md)
+- [Signed grants](signed-grants.md)
 
 ### Emulation and tests
 
@@ -148,7 +148,6 @@ The testers and reviewers that the entries mention are language models that had 
 ## Measurements and checks
 
 - [Palomar's peak at full size](full-size.md)
-- [The report traces every long gap to one node](gap-origins.md)
 - [The growth target on real processes](growth-processes.md)
 - [Independent check of the promises](independent-check.md)
 - [Faults that were seen and not confirmed](unconfirmed-faults.md)
@@ -212,6 +211,7 @@ Each entry has the symptom, the cause, and the fix or the reason why there is no
 
 ### The dashboard
 
+- [The dashboard showed old data in green for one tick](dashboard-banner-beside-green.md)
 - [The dashboard ended the wrong drain, and showed misleading messages](dashboard-drains-and-messages.md)
 - [Three edits in the dashboard did not do what their forms showed](dashboard-edits-exceeded-the-form.md)
 - [The dashboard pre-empted another stream than its preview](dashboard-unpreviewed-victim.md)
@@ -479,10 +479,11 @@ Each entry has the symptom, the cause, and the fix or the reason why there is no
 - [A failover waited for a relay's table](failover-waits-for-table.md)
 - [Standby feeds left a shared host no CPU time for a failover](feeds-fill-a-shared-host.md)
 - [A flapping relay's repairs delayed the live stream](flapping-relay-takes-stream-rate.md)
+- [The report traces every long gap to one node](gap-origins.md)
 - [An idle link hid that it dropped full-size datagrams](idle-link-hides-an-mtu-fault.md)
 - [A lasting overload hurts more streams than it must (partly open)](lasting-overload-hurts-too-many-streams.md)
 - [Delivery is late on a host without spare CPU time](late-delivery-on-a-saturated-host.md)
-- [`link test` disturbs streams on a thin circuit (partly open)](link-test-on-thin-circuit.md)
+- [`link test` disturbs streams on a thin circuit](link-test-on-thin-circuit.md)
 - [`max_latency_ms` omitted the time in the relays](max-latency-omits-hop-time.md)
 - [The repair queue dropped some packets, and repeated others](repair-queue-drops-and-repeats.md)
 - [A restarted gateway repeated the backlog of an unsent standby feed](restarted-gateway-repeats-unsent-feed.md)
