@@ -92,7 +92,9 @@ The first run on real processes left 137 receivers dark for good, where the simu
 A node counts as overloaded for 2 s after each lag, and then did not search. A simulation in which that node lags for 30 ms twice a second has the same symptom.
 
 A link that is down is no effect of lateness, and the stream's return only restores the node's earlier load. Such a node now asks, and its query crosses every link without a present lag.
-All other queries still avoid a node that has lagged in the last 2 s.
+All other queries still avoid a node that has lagged in the last 2 s. The next run restored every receiver within 499 ms.
+
+A relay first remembered one latest query for both kinds. They then replaced each other without end, and a pair of Palomar caused 870,000 queries in place of 14,000. It now remembers one of each kind.
 
 ## What remains
 

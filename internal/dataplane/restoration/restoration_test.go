@@ -128,3 +128,18 @@ func TestSearchPassesOnOneQueryAndOnlyShorterOffers(t *testing.T) {
 		t.Errorf("the parent is %+v, expected none within the child's distance", parent)
 	}
 }
+
+func TestQueriesOfBothKindsAreEachSentOnce(t *testing.T) {
+	var search Search[string]
+	sentCount := 0
+	for range 10 {
+		for _, query := range []wire.Query{{HopLimit: 7}, {HopLimit: 2, FollowsFailure: true}} {
+			if search.ClaimQuery(getTime(20), query) {
+				sentCount++
+			}
+		}
+	}
+	if sentCount != 2 {
+		t.Errorf("%d queries were sent, expected 2", sentCount)
+	}
+}

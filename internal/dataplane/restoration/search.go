@@ -50,10 +50,18 @@ type Search[Neighbor comparable] struct {
 	offers []Candidate[Neighbor]
 	// failures holds the neighbours to avoid, each with the time of its failure.
 	failures []Candidate[Neighbor]
-	// sent is the latest query, which left at sentAt.
-	sent   wire.Query
-	sentAt monotime.Time
-	usedAt monotime.Time
+	// sentAfterFailure is the latest query with wire.Query.FollowsFailure, and sent the latest without.
+	sent, sentAfterFailure sentQuery
+	usedAt                 monotime.Time
+}
+
+type sentQuery struct {
+	sentAt   monotime.Time
+	hopLimit uint8
+}
+
+func (q sentQuery) replaces(now monotime.Time, query wire.Query) bool {
+	return now.Sub(q.sentAt) < max(query.MaxAge, minQueryInterval/2) && q.hopLimit >= query.HopLimit
 }
 
 // IsExpired reports whether the search holds nothing that still counts.
@@ -64,12 +72,14 @@ func (s *Search[Neighbor]) IsExpired(now monotime.Time) bool {
 // ClaimQuery reports whether the node must send query, or whether a recent one replaces it.
 func (s *Search[Neighbor]) ClaimQuery(now monotime.Time, query wire.Query) bool {
 	s.usedAt = now
-	reachesAsFar := s.sent.HopLimit >= query.HopLimit && (s.sent.FollowsFailure || !query.FollowsFailure)
-	if query.HopLimit == 0 || (now.Sub(s.sentAt) < max(query.MaxAge, minQueryInterval/2) && reachesAsFar) {
+	if query.HopLimit == 0 || s.sentAfterFailure.replaces(now, query) || (!query.FollowsFailure && s.sent.replaces(now, query)) {
 		return false
 	}
-	s.sentAt = now
-	s.sent = query
+	if query.FollowsFailure {
+		s.sentAfterFailure = sentQuery{now, query.HopLimit}
+	} else {
+		s.sent = sentQuery{now, query.HopLimit}
+	}
 	return true
 }
 
