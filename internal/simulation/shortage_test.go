@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 var (
@@ -109,6 +111,19 @@ func TestOverloadSeedsThatFoundDefects(t *testing.T) {
 	checkOverloadSchedule(t, 44)  // a gateway marks its own repair as a shared catch-up, which a full link starves
 	checkOverloadSchedule(t, 576) // repeated requests make a third of a long repair duplicates
 	checkOverloadSchedule(t, 721) // deferred streams return too slowly after a stall
+}
+
+func TestCatchUpAdvancesOnALinkWhoseNewPacketsAreLate(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	for _, violation := range runOverloadSchedule(t, 1175, true).Finish() {
+		if strings.Contains(violation, ": gap: s17@g1") {
+			symptom = errors.New(violation)
+		} else {
+			t.Error(violation)
+		}
+	}
+	knownbug.TolerateFailure(t, "catch-up-after-a-partition", symptom)
 }
 
 func checkOverloadSchedule(t *testing.T, seed uint64) {
