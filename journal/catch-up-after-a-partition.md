@@ -75,3 +75,16 @@ The probable cause of that loss was a relay that had only a bypass generation, a
 
 For a while the emulator's checker waived P3 during a catch-up and beside a blackhole, and gave a gateway that had been cut off one more second under P5.
 An independent review found them looser than the promises, so they are gone. The runs in this entry were judged with some of them and have not been repeated.
+
+## The workloads under the strict checker
+
+All twelve ran with and without managers, on four cores of a busy host. [Restoration](../docs/internals/restoration.md) has the gaps of the last series.
+
+| Build | Runs that broke a promise |
+| --- | --- |
+| `9313eee` | 2 of 24: both partitions, with gaps of 1,208 and 1,969 ms |
+| `6713620`, with the new catch-up | 4 of 20. A relay's links that pass only hellos: 332 ms. Restarts in batches: 1,429 ms. A second relay after 0.2 s left two receivers 2.6 s behind. The fourth had a host stall of 767 ms before any failure |
+| `56c02b6` | 2 of 24. Hellos only: 378 ms. The partition with managers: 1,013 ms at two receivers, a second after the repair |
+
+The six partitions with the new catch-up had 257, 316, 261, 373, 1,013 and 253 ms. None of these failures is traced.
+Both of those with hellos had managers, and the host took 0.45 and 1 s to apply cuts that were due together. A run that took 0.44 s passed.
