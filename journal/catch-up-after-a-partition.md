@@ -83,7 +83,7 @@ All twelve ran with and without managers, on four cores of a busy host. [Restora
 | Build | Runs that broke a promise |
 | --- | --- |
 | `9313eee` | 2 of 24: both partitions, with gaps of 1,208 and 1,969 ms |
-| `6713620`, with the new catch-up | 4 of 20. A relay's links that pass only hellos: 332 ms. Restarts in batches: 1,429 ms. A second relay after 0.2 s left two receivers 2.6 s behind. The fourth had a host stall of 767 ms before any failure |
+| `6713620`, with the new catch-up | 4 of 22. A relay's links that pass only hellos: 332 ms. Restarts in batches: 1,429 ms. A second relay after 0.2 s left two receivers 2.6 s behind. The fourth had a host stall of 767 ms before any failure |
 | `56c02b6` | 2 of 24. Hellos only: 378 ms. The partition with managers: 1,013 ms at two receivers, a second after the repair |
 
 The six partitions with the new catch-up had 257, 316, 261, 373, 1,013 and 253 ms. None of these failures is traced.
