@@ -144,3 +144,22 @@ func TestALateRelayKeepsItsChildrenForASecondIfTheShortageIsShared(t *testing.T)
 		checkPromises(t, network)
 	}
 }
+
+// The detour has passed the backlog of a slow relay, so the receiver would wait for all of it.
+func TestADetourThatIsFarAheadDoesNotYieldToAnOverload(t *testing.T) {
+	t.Parallel()
+	network := startDiamond(t, false)
+	network.MarkSwitchover()
+	network.failNode("near")
+	network.SetSlowdown("near", Slowdown{ReadRate: 500})
+	network.Run(1500 * time.Millisecond)
+	network.TakeExtremes()
+	network.getNode("far").minLag = overloadLag
+	network.Run(2 * time.Second)
+	if gap := network.TakeExtremes().Gap; gap > plan.MaxLateness {
+		t.Errorf("the gap is %v after the detour's relay became overloaded, expected at most %v", gap, plan.MaxLateness)
+	}
+	network.getNode("far").minLag = 0
+	network.SetSlowdown("near", Slowdown{})
+	checkPromises(t, network)
+}

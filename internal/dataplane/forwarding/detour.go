@@ -128,11 +128,20 @@ func (r *route) addDetourDemand(now monotime.Time, demand wire.Demand) wire.Dema
 		if priority == wire.PrioritySignalFail && now < r.rejoinEnd {
 			priority = wire.PriorityRecovery
 		}
-		demand.Hops[priority] = max(demand.Hops[priority], uint8(min(r.entry.DetourHops, math.MaxUint8)))
+		hopCount := uint8(min(r.entry.DetourHops, math.MaxUint8))
+		demand.Hops[priority] = max(demand.Hops[priority], hopCount)
+		if priority != wire.PrioritySignalFail && r.isAheadOfPrimary() {
+			demand.Hops[wire.PriorityRecovery] = max(demand.Hops[wire.PriorityRecovery], hopCount) // It must not yield.
+		}
 	}
 	_, hasDetour := demand.GetPriority()
 	demand.Active, demand.StandbyRank = hasDetour || r.entry.StandbyRank > 0, r.entry.StandbyRank
 	return demand
+}
+
+// isAheadOfPrimary reports whether the detour has passed a backlog of the primary path. If it stopped, that lead would be a gap.
+func (r *route) isAheadOfPrimary() bool {
+	return r.stream.estimateLead(r.primary.upstream) > synchronizationInterval
 }
 
 // isDetoured reports whether the node relies on its detour, rather than keeping it as a precaution.

@@ -1,6 +1,9 @@
 package forwarding
 
 import (
+	"cmp"
+	"time"
+
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
@@ -51,9 +54,22 @@ func (s *Stream) isSynchronized(upstream *upstream, sequence uint64) bool {
 	if upstream.next >= s.log.Next() {
 		return s.findFirstNeeded() >= sequence
 	}
+	lead := s.estimateLead(upstream)
 	// The windows of an overloaded node hold a backlog on every path, which a second copy would sustain (I14).
-	isLevel := s.engine.load.isOverloaded() && upstream.expectedNext != 0 && upstream.next >= upstream.expectedNext
-	return upstream.next >= sequence && (upstream.confirmedNext >= sequence || isLevel)
+	isLevel := s.engine.load.isOverloaded() && lead <= synchronizationInterval
+	// No plan's paths differ by plan.MaxGap, so such a lead is a backlog that the confirmation has passed.
+	isConfirmed := upstream.confirmedNext >= sequence && lead <= plan.MaxGap
+	return upstream.next >= sequence && (isConfirmed || isLevel)
+}
+
+// estimateLead returns the time by which the node is ahead of upstream, apart from one packet.
+func (s *Stream) estimateLead(upstream *upstream) time.Duration {
+	if upstream.next+1 >= s.log.Next() {
+		return 0
+	}
+	packetCount := float64(s.log.Next() - upstream.next - 1)
+	packetRate := cmp.Or(s.rate.packetRate, s.getNominalPacketRate())
+	return time.Duration(min(packetCount/packetRate, time.Hour.Seconds()) * float64(time.Second))
 }
 
 // synchronizeUpstreams sends the positions that are due, and returns when to run again.
