@@ -107,3 +107,46 @@ func TestRelayKeepsALongerLogOnlyAfterItsOwnStall(t *testing.T) {
 		t.Errorf("the relay keeps %v long after its stall, expected about %v", stored, relayCacheTime)
 	}
 }
+
+// A node that has missed the last packets before a silence requests them only after it.
+func TestRelayKeepsTheLastPacketsThroughASilence(t *testing.T) {
+	c := newChain(api.ModeReliable)
+	publishFor := func(duration time.Duration) {
+		for range duration / time.Millisecond {
+			c.publish(1)
+		}
+	}
+	log := &c.engines[relayIndex].FindStream(testStream).log
+	publishFor(time.Second)
+	last := log.Next() - 1
+	c.run(time.Second)
+	if publishFor(relayCacheTime / 2); log.Get(last) == nil {
+		t.Errorf("the relay lacks packet %d, the last before a silence that has just ended", last)
+	}
+	if publishFor(relayCacheTime); log.Get(last) != nil {
+		t.Errorf("the relay still has packet %d long after the silence", last)
+	}
+}
+
+func TestAConfirmationEndsNoDetourThatIsFarAhead(t *testing.T) {
+	c := newChain(api.ModeReliable)
+	for range 2000 {
+		c.publish(1)
+	}
+	stream := c.engines[relayIndex].FindStream(testStream)
+	stream.rate.packetRate = 1000
+	for _, test := range []struct {
+		leadCount              uint64
+		isOverloaded, expected bool
+	}{{200, false, true}, {400, false, false}, {400, true, false}} {
+		parent := &upstream{next: stream.log.Next() - test.leadCount}
+		parent.confirmedNext = parent.next
+		parent.expectedNext = parent.next
+		if test.isOverloaded {
+			stream.engine.load.overloadTimeLeft = overloadHoldTime
+		}
+		if actual := stream.isSynchronized(parent, parent.next); actual != test.expected {
+			t.Errorf("%+v: isSynchronized is %v", test, actual)
+		}
+	}
+}

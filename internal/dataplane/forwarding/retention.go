@@ -6,6 +6,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 const (
@@ -29,11 +30,27 @@ type relayCache struct {
 	extraTimeEnd monotime.Time
 	// heldAt is the result of findOldestInterruption. What the relay had then stays in its log.
 	heldAt monotime.Time
+	// packetAt is the time of the newest packet. The latest silence lasted from pausedAt to resumedAt.
+	packetAt, pausedAt, resumedAt monotime.Time
 }
 
 func (c *relayCache) recordPacket(now monotime.Time, wireSize int) {
+	if now.Sub(c.packetAt) >= plan.DetectionTime && c.packetAt != 0 {
+		c.pausedAt = c.packetAt
+		c.resumedAt = now
+	}
+	c.packetAt = now
 	c.drainedAt = max(c.drainedAt, now) + monotime.Time(float64(wireSize)*c.nanosecondsPerByte)
 	c.extend(now, c.drainedAt.Sub(now))
+}
+
+// getAgeReference returns the time from which the packets' age counts. They do not age during a silence, because
+// a node that has missed the last of them learns of that only from the first one after it.
+func (c *relayCache) getAgeReference(now monotime.Time) monotime.Time {
+	if now.Sub(c.resumedAt) < relayCacheTime && c.resumedAt != 0 {
+		return c.pausedAt
+	}
+	return c.packetAt
 }
 
 // extend keeps the packets that the log now has for extraTime longer than usual.
@@ -97,7 +114,8 @@ func (s *Stream) evictPackets(now monotime.Time) {
 		}
 	}
 	// Only the next Step knows whether the node has stalled since the previous one.
-	s.log.Release(firstNeeded, min(s.engine.steppedAt.Add(-s.cache.extraTime), s.cache.heldAt).Add(-relayCacheTime))
+	reference := min(s.engine.steppedAt.Add(-s.cache.extraTime), s.cache.heldAt, s.cache.getAgeReference(now))
+	s.log.Release(firstNeeded, reference.Add(-relayCacheTime))
 }
 
 // extendCaches follows a stall, in which a child may have declared its link down and discarded what was on its way.
