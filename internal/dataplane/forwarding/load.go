@@ -42,8 +42,9 @@ type loadMonitor struct {
 	// normalInterval and batchInterval are the latest argument and result of SelectBatchInterval.
 	normalInterval, batchInterval time.Duration
 	// meanLag is the mean wait beyond batchInterval. It also shows a host on which the node often waits for a core.
-	meanLag           time.Duration
-	hasOverloadedLink bool
+	meanLag time.Duration
+	// hasSaturatedLink is set from a hasSaturatedEnd until no link has an overloaded end.
+	hasSaturatedLink bool
 	// isShortageShared is set while the node serves all its streams, and its neighbours lack CPU time too.
 	isShortageShared bool
 	overloadTimeLeft time.Duration
@@ -70,8 +71,8 @@ func (e *Engine) RecordInputBacklog() { e.load.hasInputBacklog = true }
 func (e *Engine) SelectBatchInterval(normal time.Duration) time.Duration {
 	e.load.normalInterval = normal
 	e.load.batchInterval = min(normal<<(e.load.meanLag/feedLag), link.HelloInterval)
-	// Short batches also cost an overloaded neighbour, which may share the host. A stream with max_latency_ms has no time to give.
-	if e.load.hasOverloadedLink && !e.HasLatencyLimit() {
+	// Short batches also cost a neighbour that does not keep up. A stream with max_latency_ms has no time to give.
+	if e.load.hasSaturatedLink && !e.HasLatencyLimit() {
 		e.load.batchInterval = link.HelloInterval
 	}
 	return e.load.batchInterval
@@ -118,9 +119,10 @@ func (e *Engine) updateLoad(now monotime.Time, pause time.Duration) {
 		m.overloadTimeLeft = overloadHoldTime
 		e.counters.OverloadTime += elapsed
 	}
-	m.hasOverloadedLink = slices.ContainsFunc(e.peers, func(p *peer) bool { return p.isOverloaded && p.session != nil })
+	hasOverloadedLink := slices.ContainsFunc(e.peers, func(p *peer) bool { return p.isOverloaded && p.session != nil })
+	m.hasSaturatedLink = hasOverloadedLink && (m.hasSaturatedLink || slices.ContainsFunc(e.peers, (*peer).hasSaturatedEnd))
 	// On a contended host, a neighbour's overload is a sign of the same shortage.
-	if m.meanLag >= feedLag || (m.hasOverloadedLink && now < m.minorFeedsRestoredAt) {
+	if m.meanLag >= feedLag || (hasOverloadedLink && now < m.minorFeedsRestoredAt) {
 		m.feedsRestoredAt = now.Add(feedRestoreTime)
 	}
 	e.updateDeferral(now, pause)
@@ -136,6 +138,11 @@ func (e *Engine) updateLoad(now monotime.Time, pause time.Duration) {
 	if m.meanLag >= advertisedLag {
 		m.advertised.LagMs = uint16(m.meanLag.Milliseconds())
 	}
+}
+
+// hasSaturatedEnd reports whether an end of the link is overloaded by more than one stall.
+func (p *peer) hasSaturatedEnd() bool {
+	return p.isOverloaded && p.session != nil && (p.session.GetLag() >= advertisedLag || p.load.MinPrecedence > 0)
 }
 
 // areNeighborsContended reports whether several neighbours, and a third of all, have stopped their standby feeds.
@@ -158,6 +165,7 @@ func (e *Engine) areNeighborsContended() bool {
 func (p *peer) exchangeLoad() {
 	engine := p.engine
 	p.session.SetMinInterval(engine.load.batchInterval)
+	p.session.SetMeanLag(engine.load.meanLag)
 	p.session.SetLoad(engine.load.advertised, engine.load.isOverloaded(), p.updateLateness(engine.steppedAt))
 	load, isOverloaded := p.session.GetLoad(), p.session.HasOverloadedEnd() && p.health != link.Down
 	isLagging := isOverloaded && p.session.GetLag() >= overloadLag

@@ -138,6 +138,23 @@ func TestStallsAtMostDoubleTheSuspicionTimeout(t *testing.T) {
 	}
 }
 
+func TestANodeThatLagsAllowsForLongerStalls(t *testing.T) {
+	const stallTime = 20 * time.Millisecond
+	for _, test := range []struct {
+		meanLag  time.Duration
+		expected Health
+	}{{0, Suspected}, {2 * time.Millisecond, Up}} {
+		l := newTestLink(t)
+		l.ends[1].SetMeanLag(test.meanLag)
+		l.inFlight[1][0].arrival = l.now.Add(stallTime + activeHelloInterval)
+		l.run(200 * time.Millisecond)
+		l.filter = dropRandomly(1)
+		if l.run(stallTime); l.ends[1].Health() != test.expected {
+			t.Errorf("health is %d with a mean lag of %v, expected %d", l.ends[1].Health(), test.meanLag, test.expected)
+		}
+	}
+}
+
 func TestShortCutDoesNotCountAsAStall(t *testing.T) {
 	l := newTestLink(t)
 	l.filter = dropRandomly(1)
