@@ -63,3 +63,31 @@ These runs alternated on the slow machine, with at most 0.4% steal time. The new
   That release's emulator also gave a late node a higher priority, which a real node lacks.
 - **Stalls.** Even at 25 streams and 0.2% steal time, some node waits 14 to 28 ms about once a second. That is the gap without a fault.
 - **The detours' delay.** The plans' expected gap is 28 ms, and the simulation has 30.
+
+## False suspicions and batches
+
+The nodes changed variants together every 1.5 or 2 s within one run of `full-rate`, on 30 slow cores. The gap is the longest in each 100 ms, without a fault. No feed flowed.
+
+| Relay and gateway intervals, ms | Variant | Cores of relays; gateways | False suspicions at relays, a second | Gap: median, 90%, longest, ms |
+| --- | --- | --- | --- | --- |
+| 8 and 8 | | 11.4; 11.0 | 1 | 55, 68, 75 |
+| 4 and 8 | | 12.8; 11.2 | 78 | 50, 73, 105 |
+| 2 and 8 | | 14.0; 10.9 | 269 | 56, 91, 118 |
+| 2 and 8 | Gateways at four phases | 15.1; 11.5 | 462 | 82, 109, 149 |
+| 2 and 4 | | 14.5; 12.9 | 331 | 96, 174, 208 |
+| 2 and 4 | No detour on suspicion | 13.6; 12.5 | 331 | 60, 73, 93 |
+| By the node's own lag | | 13.9; 11.6 | 249 | 66, 91, 124 |
+| | Jitter counts up to 6 ms plus 4 times the mean lag | 13.7; 11.5 | 94 | 59, 77, 96 |
+| | 8 times | 13.5; 11.7 | 49 | 64, 84, 109 |
+| | 16 times | 13.7; 11.7 | 9 | 62, 73, 93 |
+
+So short batches failed on a full host through their short timeouts: false suspicions added up to 8% of traffic, which caused more silences.
+Jitter now counts up to 12 times the mean lag. A fixed limit of 16 ms would add about 6 ms to the detection on a host that has time.
+
+Without the rule that an overload lengthens the neighbours' batches, `full-rate` had 101 to 114 ms at the 99th percentile on that machine, against 117 to 155.
+But `peak` was worse, and so were the simulated overloads of one node. The rule now needs a mean lag of 4 ms or a deferred stream, so one stall does not start it.
+
+Two designs were not built:
+
+- **A neighbour of the dead relay wakes the stopped feeds that protect against it.** In the traces of the 14 longest gaps, that would have saved 12 to 35 ms of most. But one detour passed no such neighbour, so the longest gap would only fall from 76 to 68 ms.
+- **An ICMP error as a sign of death.** It would shorten only the crash of a process, which is the benchmark's fault, and not a dead host or a cut.
