@@ -128,13 +128,14 @@ func newPeersCommand() *cobra.Command {
 
 func newOverloadCommand() *cobra.Command {
 	var options overload.Options
-	cmd := newBenchmarkCommand("overload", "Count the streams that a gateway keeps while it lacks CPU time", 6*time.Second,
+	cmd := newBenchmarkCommand("overload", "Count the streams that a node keeps while it lacks CPU time", 6*time.Second,
 		func(ctx context.Context, seed uint64, duration time.Duration) (any, error) {
 			options.Seed, options.Duration = seed, duration
 			return overload.Run(ctx, options)
 		})
 	addBinaryFlag(cmd, &options.Binary)
-	cmd.Flags().Float64Var(&options.CPUShare, "cpu-share", 0.67, "share of its usual CPU time that the gateway gets")
+	cmd.Flags().StringVar(&options.NodeID, "node", "receiver", "`id` of the node that lacks CPU time: source, relay-1, relay-2 or receiver")
+	cmd.Flags().Float64Var(&options.CPUShare, "cpu-share", 0.67, "share of its usual CPU time that the node gets")
 	return cmd
 }
 

@@ -1,9 +1,10 @@
-// Package overload measures which streams keep their promises at a receiving gateway that lacks CPU time.
+// Package overload measures which streams keep their promises at a node that lacks CPU time.
 package overload
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +27,9 @@ type Options struct {
 	// Binary is the path of the treecast program.
 	Binary string
 	Seed   uint64
-	// For Duration, the gateway gets CPUShare of the CPU time that it has used before.
+	// NodeID names the node that is throttled.
+	NodeID string
+	// For Duration, that node gets CPUShare of the CPU time that it has used before.
 	Duration time.Duration
 	CPUShare float64
 }
@@ -41,7 +44,7 @@ type Result struct {
 	DeliveredGbps []float64 `json:"delivered_gbps"`
 }
 
-// Run plays the streams of emulate.NewTwoSiteOptions, and throttles their receiver.
+// Run plays the streams of emulate.NewTwoSiteOptions, and throttles one node.
 func Run(ctx context.Context, options Options) (Result, error) {
 	var throttler errgroup.Group
 	emulation := emulate.NewTwoSiteOptions(options.Binary, options.Seed, meanRateMbps, warmUpTime+calibrationTime+options.Duration+recoveryTime)
@@ -52,11 +55,11 @@ func Run(ctx context.Context, options Options) (Result, error) {
 			return
 		}
 		throttler.Go(func() error {
-			receivers := emulate.FindNodeProcesses(int(launcherPID.Load()), "/"+emulate.ReceiverID+"/")
-			if len(receivers) == 0 {
-				return errors.New("the receiving gateway is not running")
+			processes := emulate.FindNodeProcesses(int(launcherPID.Load()), "/"+options.NodeID+"/")
+			if len(processes) == 0 {
+				return fmt.Errorf("node %q is not running", options.NodeID)
 			}
-			return throttleProcess(receivers[0].PID, options.CPUShare, options.Duration)
+			return throttleProcess(processes[0].PID, options.CPUShare, options.Duration)
 		})
 	}
 	report, err := emulate.Run(ctx, emulation)
