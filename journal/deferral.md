@@ -42,8 +42,45 @@ A hold after 8 samples still failed overload seed 721. The mean now has 8 sample
 
 With socket buffers fixed at 16 MiB, one stream of the highest priority loses one message in priority seed 153. With buffers that grow it loses none. The cause is not traced.
 
-On a quiet machine and for 30 s, the final controller gave 58% at a CPU share of 0.55, but 9% at 0.67, where the gateway almost keeps up. The probable cause is that
-each return of all streams clears the deficits, so that all of them fall 300 ms behind again before the next deferral. Keeping the deficits after a lasting overload is untried.
+## A node that is only just short
+
+With that controller, 9 to 12% of the streams were on time at a gateway that delivered 99% of their rate. I expected the backlog of returning streams to displace the others.
+A trace of real processes, every 100 ms, showed that it does not. It showed these causes:
+
+- Deferral began at a deficit of 300 ms, which is the promise's own limit. The streams were then 350 to 450 ms late, because the deficit omits the wait in the socket.
+- A throttled gateway's throughput varies between 0.4 and 2 times the load from one 100 ms to the next. Each good interval lowered the deficit or cleared it, all streams returned, and the next bad one made all of them late again.
+- A saturated node with a throughput equal to its load gained no deficit, and drained no backlog.
+
+The table has the share of 30 streams that is never 300 ms late in 20 s of virtual time, from `measureOnTimeShare`. The columns are the receiver's mean capacity, as a share of its load.
+
+| Controller | Steady, 0.6 / 0.8 / 0.9 / 0.97 | Varying by 30%, 0.8 / 0.9 / 0.97 / 1.05 |
+| --- | --- | --- |
+| As before | 0 / 0 / 0 / 0 | 0 / 0 / 0 / 0 |
+| A limit of 176 ms, which leaves room for a sample and a full window | 60 / 77 / 87 / 90% | 63 / 27 / 20 / 73% |
+| That, and the deficits stay for 2 s after a lasting deferral | The same | 63 / 67 / 30 / 80% |
+| That limit, and the deficit counts against 95% of the throughput | The same | 10 / 70 / 70 / 77% |
+| All three (chosen) | The same | 63 / 70 / 70 / 77% |
+
+With 12, 50 and 120 streams, other seeds, capacities from 0.7 to 1.02 and variations up to 30%, 34 of 36 cases keep 54 to 100%, and two keep none. Before, 30 kept none.
+The price is that a saturated node with less than 5% to spare defers a few streams: 83% of 12 streams are on time at a steady 1.02, where all were.
+A relay was never the problem, because its children take their detours.
+
+All three apply only while the neighbours have CPU time. Without that condition, `cpu-loss` had gaps of 2,162, 1,815 and 3,718 ms after the shortage, alternating with 2,068, 2,134 and 1,450 ms before the change.
+With it, three further runs had 2,012, 2,051 and 1,895 ms. No run lost a reliable message.
+
+These options lost, and were not committed:
+
+| Option | Result |
+| --- | --- |
+| While the child defers, its parent fills the window in order of precedence | The first streams drain their backlog at once, which starves the middle ones: 10 of 20 streams in place of 12, and 43% in place of 87% under variation |
+| The same, only for what a flow is owed beyond 50 or 100 ms | 16 to 52% in place of 43 to 65% at a variation of 30%. At one of 55% it kept 0 to 30%, in place of 0 to 55% |
+| The deficit is at least the lag; the capacity follows a low sample faster; no deficit is needed during the 2 s | Each gained in some cases at a variation of 55%, and left others at 0 to 3% |
+
+On real processes the goal of 70% is not reliably met: two runs at a CPU share of 0.67 gave 100% and 65%, and the first of them had no lasting shortage. What stands in the way:
+
+- Throughput falls to half of the load for 400 ms at a time. A full window alone then takes 150 to 190 ms to read, and the streams that are served reach 250 to 330 ms.
+- A link's round robin sends one packet of each stream, so the fastest streams were 335 ms late where the slowest were 155 ms.
+- A source gateway keeps 0 to 27% in the simulation at a steady capacity below its load, and kept none in one real run at 0.55. Its iterations last 30 ms and more, and its sign of saturation comes and goes. This is not traced further.
 
 ## The simulation kept its feeds
 

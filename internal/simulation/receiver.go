@@ -57,6 +57,8 @@ type receiver struct {
 	switchCount int
 	// id is the result of formatOutputID.
 	id string
+	// maxLatency is the highest latency of a native output.
+	maxLatency time.Duration
 	// playoutLatency is zero for a native output, which is ahead of the playout buffer.
 	playoutLatency time.Duration
 	// playoutOffset is how far the stream was behind when the playout buffer set its clock. It must end with that backlog.
@@ -159,6 +161,7 @@ func (r *receiver) recordExtremes(gap, latency time.Duration) {
 		extremes.Gap, extremes.GapReceiver = gap, r.stream.id+"@"+r.id
 	}
 	extremes.Latency = max(extremes.Latency, latency)
+	r.maxLatency = max(r.maxLatency, latency)
 }
 
 func (r *receiver) recordViolation(kind, format string, arguments ...any) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
@@ -21,9 +22,10 @@ const (
 	maxSampleCount = 8
 	rateInterval   = time.Second
 	// The lowest of several priorities is deferred as soon as it falls behind. The streams of any other priority
-	// share the delay up to maxSharedDeficit, which is about what a playout latency covers.
-	maxSharedDeficit = plan.MaxGap
-	// A shortage that the neighbours have too is usually a stall of their host, which ends by itself. The highest priority then shares more.
+	// share the delay up to maxSharedDeficit. One more sample and a full window then keep it within plan.MaxGap.
+	maxSharedDeficit = plan.MaxGap - capacityInterval - link.MaxWindowMargin
+	// A shortage that the neighbours have too is usually a stall of their host, which ends by itself.
+	// The highest priority then shares maxStallDeficit, and the others plan.MaxGap.
 	maxStallDeficit = time.Second
 	// servedShare of the capacity goes to the rates of the streams that are not deferred. The rest drains their backlog.
 	servedShare = 0.95
@@ -40,10 +42,12 @@ type deferral struct {
 	sampleCount int
 	// deficits holds, for each priority, a CUSUM test on the time by which its streams would fall behind if all lower ones were deferred.
 	deficits map[int]time.Duration
-	// maxHighestDeficit is the deficit at which the highest priority is deferred.
-	maxHighestDeficit time.Duration
+	// mayBeStall is set while the neighbours lack CPU time too. The node then defers only for a backlog that grows.
+	mayBeStall bool
 	// restoreTime is how long the node has kept up since it last fell behind.
 	restoreTime time.Duration
+	// The deficits and maxLoad are kept until holdEnd, because the node may have kept up only by deferring streams.
+	holdEnd monotime.Time
 
 	// isSaturated is set if the node has been saturated at every Step since sampledAt, and hasBacklog if work has waited at any.
 	sampledAt               monotime.Time
@@ -54,6 +58,13 @@ type deferral struct {
 	// of the period that ended at reportedAt, and peakPrecedence that of the current one.
 	shedPrecedence, peakPrecedence wire.Precedence
 }
+
+func (d *deferral) hasOutlastedStall() bool {
+	return time.Duration(d.sampleCount)*capacityInterval >= maxStallDeficit
+}
+
+// isActive reports whether the node defers streams, or has just done so for longer than a stall.
+func (d *deferral) isActive() bool { return d.minPrecedence > 0 || d.sampledAt < d.holdEnd }
 
 // streamRate is the rate of a stream's sender, from the latest second in which the node kept up.
 type streamRate struct {
@@ -80,16 +91,19 @@ func (e *Engine) updateDeferral(now monotime.Time, pause time.Duration) {
 	// A long pause is a failure, and says nothing about the capacity.
 	isSaturated := pause < plan.DetectionTime && e.isSaturated()
 	d.isSaturated = d.isSaturated && isSaturated
-	d.hasBacklog = d.minPrecedence > 0 && (d.hasBacklog || isSaturated || e.hasBlockedParent())
+	d.hasBacklog = d.isActive() && (d.hasBacklog || isSaturated || e.hasBlockedParent())
 	elapsed := now.Sub(d.sampledAt)
 	switch {
-	case !d.isSaturated && d.minPrecedence == 0:
+	case !d.isSaturated && !d.isActive():
 		clear(d.deficits)
 		if isSaturated {
 			e.startCapacitySample(now)
 		}
 	case elapsed >= capacityInterval:
 		e.selectDeferredStreams(elapsed)
+		if d.minPrecedence > 0 && d.hasOutlastedStall() && !d.mayBeStall {
+			d.holdEnd = now.Add(overloadHoldTime)
+		}
 		e.startCapacitySample(now)
 	}
 	e.sampleRates(now, pause)
@@ -113,10 +127,7 @@ func (e *Engine) selectDeferredStreams(elapsed time.Duration) {
 		return
 	}
 	slices.SortFunc(streams, func(a, b *Stream) int { return cmp.Compare(b.precedence, a.precedence) })
-	d.maxHighestDeficit = maxSharedDeficit
-	if e.areNeighborsContended() {
-		d.maxHighestDeficit = maxStallDeficit
-	}
+	d.mayBeStall = e.areNeighborsContended()
 	hasSeveralPriorities := streams[0].entry.Priority != streams[len(streams)-1].entry.Priority
 	switch {
 	case d.isSaturated:
@@ -125,16 +136,16 @@ func (e *Engine) selectDeferredStreams(elapsed time.Duration) {
 			throughput += float64(stream.takenCount) * stream.countCopies() / elapsed.Seconds()
 		}
 		d.addShortfalls(streams, throughput, elapsed)
-		d.restoreTime = 0
-		if d.minPrecedence == 0 {
+		if !d.isActive() {
 			d.sampleCount = 0
 		}
+		d.restoreTime = 0
 		d.sampleCount++
 		d.maxLoad += (servedShare*throughput - d.maxLoad) / float64(min(d.sampleCount, maxSampleCount))
-	case d.hasBacklog && (hasSeveralPriorities || time.Duration(d.sampleCount)*capacityInterval >= maxStallDeficit):
+	case d.hasBacklog && (hasSeveralPriorities || d.hasOutlastedStall()):
 		// The streams that are served catch up before more return, unless all are equals after a stall.
 		d.restoreTime = 0
-	default:
+	case d.minPrecedence > 0:
 		d.restoreTime += elapsed
 		step := 2 * d.restoreTime.Seconds() * elapsed.Seconds() / (streamRestoreTime.Seconds() * streamRestoreTime.Seconds())
 		d.maxLoad += step * sumLoads(streams)
@@ -158,16 +169,22 @@ func (d *deferral) findMinPrecedence(streams []*Stream) wire.Precedence {
 }
 
 func (d *deferral) getMaxDeficit(isHighestPriority bool) time.Duration {
-	if isHighestPriority {
-		return d.maxHighestDeficit
+	switch {
+	case !d.mayBeStall:
+		return maxSharedDeficit
+	case isHighestPriority:
+		return maxStallDeficit
 	}
-	return maxSharedDeficit
+	return plan.MaxGap
 }
 
 // addShortfalls takes streams in descending order. The limit of a deficit lets a recovery show soon.
 func (d *deferral) addShortfalls(streams []*Stream, throughput float64, elapsed time.Duration) {
 	if d.deficits == nil {
 		d.deficits = map[int]time.Duration{}
+	}
+	if !d.mayBeStall { // A saturated node that only just keeps up never drains its backlog.
+		throughput *= servedShare
 	}
 	var load float64
 	for index, stream := range streams {
