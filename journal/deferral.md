@@ -63,7 +63,7 @@ The table has the share of 30 streams that is never 300 ms late in 20 s of virtu
 
 With 12, 50 and 120 streams, other seeds, capacities from 0.7 to 1.02 and variations up to 30%, 34 of 36 cases keep 54 to 100%, and two keep none. Before, 30 kept none.
 The price is that a saturated node with less than 5% to spare defers a few streams: 83% of 12 streams are on time at a steady 1.02, where all were.
-A relay was never the problem, because its children take their detours.
+A relay was never the problem, because its children take their detours. It keeps the old rules: with the new ones, two sharded wide schedules had detours without a reservation.
 
 All three apply only while the neighbours have CPU time. Without that condition, `cpu-loss` had gaps of 2,162, 1,815 and 3,718 ms after the shortage, alternating with 2,068, 2,134 and 1,450 ms before the change.
 With it, three further runs had 2,012, 2,051 and 1,895 ms. No run lost a reliable message.

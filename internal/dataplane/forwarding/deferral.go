@@ -42,8 +42,10 @@ type deferral struct {
 	sampleCount int
 	// deficits holds, for each priority, a CUSUM test on the time by which its streams would fall behind if all lower ones were deferred.
 	deficits map[int]time.Duration
-	// mayBeStall is set while the neighbours lack CPU time too. The node then defers only for a backlog that grows.
+	// mayBeStall is set while the neighbours lack CPU time too.
 	mayBeStall bool
+	// isEarly is set unless the shortage may be a stall, or children can detour around the node. Those wait for a longer backlog.
+	isEarly bool
 	// restoreTime is how long the node has kept up since it last fell behind.
 	restoreTime time.Duration
 	// The deficits and maxLoad are kept until holdEnd, because the node may have kept up only by deferring streams.
@@ -101,7 +103,7 @@ func (e *Engine) updateDeferral(now monotime.Time, pause time.Duration) {
 		}
 	case elapsed >= capacityInterval:
 		e.selectDeferredStreams(elapsed)
-		if d.minPrecedence > 0 && d.hasOutlastedStall() && !d.mayBeStall {
+		if d.minPrecedence > 0 && d.hasOutlastedStall() && d.isEarly {
 			d.holdEnd = now.Add(overloadHoldTime)
 		}
 		e.startCapacitySample(now)
@@ -128,6 +130,7 @@ func (e *Engine) selectDeferredStreams(elapsed time.Duration) {
 	}
 	slices.SortFunc(streams, func(a, b *Stream) int { return cmp.Compare(b.precedence, a.precedence) })
 	d.mayBeStall = e.areNeighborsContended()
+	d.isEarly = !d.mayBeStall && !slices.ContainsFunc(streams, (*Stream).isRelayed)
 	hasSeveralPriorities := streams[0].entry.Priority != streams[len(streams)-1].entry.Priority
 	switch {
 	case d.isSaturated:
@@ -170,9 +173,9 @@ func (d *deferral) findMinPrecedence(streams []*Stream) wire.Precedence {
 
 func (d *deferral) getMaxDeficit(isHighestPriority bool) time.Duration {
 	switch {
-	case !d.mayBeStall:
+	case d.isEarly:
 		return maxSharedDeficit
-	case isHighestPriority:
+	case isHighestPriority && d.mayBeStall:
 		return maxStallDeficit
 	}
 	return plan.MaxGap
@@ -183,7 +186,7 @@ func (d *deferral) addShortfalls(streams []*Stream, throughput float64, elapsed 
 	if d.deficits == nil {
 		d.deficits = map[int]time.Duration{}
 	}
-	if !d.mayBeStall { // A saturated node that only just keeps up never drains its backlog.
+	if d.isEarly { // A saturated node that only just keeps up never drains its backlog.
 		throughput *= servedShare
 	}
 	var load float64
