@@ -25,6 +25,7 @@ The testers and reviewers that the entries mention are language models that had 
 - [An overload that sustains itself](overload.md)
 - [The gap at a relay's death under load](gap-under-load.md)
 - [Why a late host stayed late](stopped-feeds.md)
+- [Long gaps after a shortage of CPU time](recovery-after-a-shortage.md)
 
 ### Failover and restoration
 
