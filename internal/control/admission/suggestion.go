@@ -10,8 +10,8 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// A suggestion is outdated once other requests have taken more than 1/outdatedShareDivisor of
-// what was free on one of its arcs. A burst would otherwise fill the arcs that were cheapest at its start.
+// A suggestion is outdated once other requests have loaded one of its arcs, and together with it would take more than
+// 1/outdatedShareDivisor of what was free there. A burst would otherwise fill the arcs that were cheapest at its start.
 // Less than 1/priceStepDivisor of an arc's capacity changes its price too little for that, however full it is.
 const outdatedShareDivisor, priceStepDivisor = 8, 32
 
@@ -110,7 +110,8 @@ func (s *PlanSuggestion) isOutdated(reserved *ledger.Ledger, arcs plan.Reservati
 	graph := reserved.Graph()
 	for offset, freeBps := range listFreeBps(reserved, arcs) {
 		arc, earlierBps := arcs[offset].Arc, s.FreeBps[offset]
-		if earlierBps-freeBps > max(earlierBps/outdatedShareDivisor, reserved.ReservableBps(arc)/priceStepDivisor) && !isForcedArc(graph, arc) {
+		toleratedBps := max(earlierBps/outdatedShareDivisor, reserved.ReservableBps(arc)/priceStepDivisor) - arcs[offset].PrimaryBps
+		if earlierBps-freeBps > max(0, toleratedBps) && !isForcedArc(graph, arc) {
 			return true
 		}
 	}

@@ -33,8 +33,35 @@ func TestSuggestedPlanIsKeptWhileItFits(t *testing.T) {
 	t.Error("no drain changes the plan, so the test checks nothing")
 }
 
-// The planner is a heuristic, so the two answers are compared on the same ledger.
 func TestOutdatedSuggestionsAdmitExactlyWhatFits(t *testing.T) {
+	admitAll := func(isSuggested bool) (admittedCount int) {
+		c := newCluster(t, newTransitTopology(100))
+		sites, empty := c.ExportTopology().Sites, c.newInput()
+		empty.State = empty.State.Clone()
+		for index := range 40 {
+			create := admission.CreateStream{ID: fmt.Sprint("s", index), Spec: newSpec(10, sites[0].ID, sites[1].ID)}
+			if isSuggested {
+				create.Suggestion = must.Get(admission.SuggestPlan(empty, create.ID, create.Spec))
+			}
+			in := c.newInput()
+			in.Options.DisableDefragmentation = true
+			if _, err := admission.Execute(in, create); err == nil {
+				admittedCount++
+			} else if !api.IsProblem(err, api.ProblemRefused) {
+				t.Fatalf("stream %d: %v, expected a success or a refusal", index, err)
+			}
+		}
+		if shortfalls := c.Ledger().ListShortfalls(); len(shortfalls) > 0 {
+			t.Errorf("the ledger has the shortfalls %+v", shortfalls)
+		}
+		return admittedCount
+	}
+	if actual, expected := admitAll(true), admitAll(false); actual != expected || expected == 40 {
+		t.Errorf("%d of 40 streams fit with plans for an empty network, and %d without", actual, expected)
+	}
+}
+
+func TestOutdatedSuggestionGetsTheAnswerOfAFreshPlan(t *testing.T) {
 	c, admittedCount := newCluster(t, newTransitTopology(100)), 0
 	sites, empty := c.ExportTopology().Sites, c.newInput()
 	empty.State = empty.State.Clone()
@@ -56,8 +83,8 @@ func TestOutdatedSuggestionsAdmitExactlyWhatFits(t *testing.T) {
 		t.Errorf("the ledger has the shortfalls %+v", shortfalls)
 	}
 	// The three links that remain after the loss of a home carry 24 streams.
-	if admittedCount < 23 || admittedCount > 24 {
-		t.Errorf("%d of 40 streams fit, expected 23 or 24", admittedCount)
+	if admittedCount != 24 {
+		t.Errorf("%d of 40 streams fit, expected 24", admittedCount)
 	}
 }
 

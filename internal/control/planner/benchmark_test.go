@@ -36,35 +36,43 @@ func listRequests(t testing.TB, graph *topology.Graph, events []workload.Event) 
 	return requests
 }
 
-// admitAll plans requests in order on an empty ledger, and returns the longest busy round trip of a detour and expected gap.
-func admitAll(t testing.TB, graph *topology.Graph, requests []Request) (longestDetour, longestGap time.Duration) {
+type planDelays struct {
+	detour, busyRoundTrip, expectedGap time.Duration
+}
+
+// admitAll plans requests in order on an empty ledger, and returns the longest delays of the plans.
+func admitAll(t testing.TB, graph *topology.Graph, requests []Request) (longest planDelays) {
 	t.Helper()
 	l := ledger.New(graph)
 	for _, request := range requests {
 		p := requirePlan(t, l, request, Options{})
 		l.Add(computeReservations(graph, p, request.PayloadBps))
-		longestGap = max(longestGap, p.ComputeExpectedGap(graph, request.PayloadBps))
+		longest.expectedGap = max(longest.expectedGap, p.ComputeExpectedGap(graph, request.PayloadBps))
 		for _, detour := range p.ListDetours(graph) {
-			longestDetour = max(longestDetour, detour.ComputeBusyRoundTrip())
+			longest.detour = max(longest.detour, detour.Delay)
+			longest.busyRoundTrip = max(longest.busyRoundTrip, detour.ComputeBusyRoundTrip())
 		}
 	}
 	if shortfalls := l.ListShortfalls(); len(shortfalls) > 0 {
 		t.Fatal(shortfalls[0].Describe(graph))
 	}
-	return longestDetour, longestGap
+	return longest
 }
 
 func TestPeaksAreAdmittedWithShortDetours(t *testing.T) {
 	for name, example := range map[string]struct {
 		topologyFile, workloadFile []byte
-		maxDetour, maxGap          time.Duration
+		limits                     planDelays
 	}{
-		"small":   {workload.SmallTopology, workload.SmallPeak, 77 * time.Millisecond, 25 * time.Millisecond},
-		"palomar": {workload.PalomarTopology, workload.PalomarPeak, 80 * time.Millisecond, 30 * time.Millisecond},
+		// No plan for the small peak has a longest detour below 26.3 ms.
+		"small":   {workload.SmallTopology, workload.SmallPeak, planDelays{28 * time.Millisecond, 77 * time.Millisecond, 25 * time.Millisecond}},
+		"palomar": {workload.PalomarTopology, workload.PalomarPeak, planDelays{28 * time.Millisecond, 80 * time.Millisecond, 30 * time.Millisecond}},
 	} {
 		graph, requests := loadExample(t, example.topologyFile, example.workloadFile)
-		if longestDetour, longestGap := admitAll(t, graph, requests); longestDetour > example.maxDetour || longestGap > example.maxGap {
-			t.Errorf("%s: the longest round trip of a detour is %v and the longest gap %v, expected at most %v and %v", name, longestDetour, longestGap, example.maxDetour, example.maxGap)
+		longest, limits := admitAll(t, graph, requests), example.limits
+		if longest.detour > limits.detour || longest.busyRoundTrip > limits.busyRoundTrip || longest.expectedGap > limits.expectedGap {
+			t.Errorf("%s: the longest detour, busy round trip and gap are %v, %v and %v, expected at most %v, %v and %v", name,
+				longest.detour, longest.busyRoundTrip, longest.expectedGap, limits.detour, limits.busyRoundTrip, limits.expectedGap)
 		}
 	}
 }
@@ -73,7 +81,7 @@ func BenchmarkPalomarPeak(b *testing.B) {
 	graph, requests := loadExample(b, workload.PalomarTopology, workload.PalomarPeak)
 	var longestDetour time.Duration
 	for b.Loop() {
-		longestDetour, _ = admitAll(b, graph, requests)
+		longestDetour = admitAll(b, graph, requests).detour
 	}
 	b.ReportMetric(convertToMs(b.Elapsed())/float64(b.N*len(requests)), "ms/request")
 	b.ReportMetric(convertToMs(longestDetour), "longest-detour-ms")
