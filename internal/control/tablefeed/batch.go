@@ -32,8 +32,8 @@ type encodedStream struct {
 	// The entry of node n is plaintexts[offsets[n]:offsets[n+1]], which is empty if it has none.
 	plaintexts []byte
 	offsets    []int32
-	// isShared tells, for each arc from a relay, whether the relay's entry names the node at the other end.
-	isShared []bool
+	// sharedArcs holds each arc from a relay whose entry names the node at the other end.
+	sharedArcs []topology.ArcIndex
 }
 
 var plaintextBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -99,7 +99,7 @@ func (b *Batch) getChanges(nodeID string, sent *state.State) *changeSet {
 // encodeStream skips the nodes whose view is nil.
 // It returns nil after an error. A feed then builds the entry itself, and reports the error.
 func encodeStream(graph *topology.Graph, views []*state.TableView, stream *state.Stream) *encodedStream {
-	encoded := &encodedStream{offsets: make([]int32, len(views)+1), isShared: make([]bool, graph.ArcCount())}
+	encoded := &encodedStream{offsets: make([]int32, len(views)+1)}
 	plaintexts, _ := plaintextBuffers.Get().(*bytes.Buffer)
 	defer plaintextBuffers.Put(plaintexts)
 	plaintexts.Reset()
@@ -110,7 +110,9 @@ func encodeStream(graph *topology.Graph, views []*state.TableView, stream *state
 				return nil
 			}
 			for _, neighbor := range graph.Neighbors(node) {
-				encoded.isShared[neighbor.Arc] = view.IsRelay() && entry.HasNeighbor(graph.NodeID(neighbor.Node))
+				if view.IsRelay() && entry.HasNeighbor(graph.NodeID(neighbor.Node)) {
+					encoded.sharedArcs = append(encoded.sharedArcs, neighbor.Arc)
+				}
 			}
 		}
 		encoded.offsets[node+1] = int32(plaintexts.Len())
@@ -121,8 +123,5 @@ func encodeStream(graph *topology.Graph, views []*state.TableView, stream *state
 
 // getPlaintext returns an empty slice if node has no entry.
 func (e *encodedStream) getPlaintext(node topology.NodeIndex) []byte {
-	if node == topology.NoNode {
-		return nil
-	}
 	return e.plaintexts[e.offsets[node]:e.offsets[node+1]]
 }

@@ -18,12 +18,17 @@ type changeSet struct {
 	// The changes of node n are entryChanges[offsets[n]:offsets[n+1]], in the order of diffs. offsets is nil without diffs.
 	entryChanges []entryChange
 	offsets      []int32
+	// sharedBits has a row for each arc, with a bit for each element of diffs whose sharedArcs hold it.
+	// A table reads one row. A flag in each stream would cost it a cache miss for each change.
+	sharedBits []byte
 }
 
 // entryChange is the effect of one element of changeSet.diffs on one table.
 type entryChange struct {
 	diffIndex          int32
 	hadEntry, hasEntry bool
+	// plaintext is the encoded entry, or nil if no Batch has it.
+	plaintext []byte
 }
 
 // newChangeSet returns the changes from sent to current. encoded may be nil.
@@ -55,11 +60,35 @@ func newChangeSet(sent, current *state.State, encoded map[*state.Stream]*encoded
 			getChange(node, int32(index)).hadEntry = true
 		}
 		for node := range current.IterateTableNodes(diff.After) {
-			getChange(node, int32(index)).hasEntry = true
+			change := getChange(node, int32(index))
+			change.hasEntry = true
+			if diff.encoded != nil {
+				change.plaintext = diff.encoded.getPlaintext(node)
+			}
 		}
 	}
+	set.indexSharedArcs(current.Graph().ArcCount())
 	set.sortByNode(nodes, changes)
 	return set
+}
+
+func (s *changeSet) indexSharedArcs(arcCount int) {
+	s.sharedBits = make([]byte, (arcCount*len(s.diffs)+7)/8)
+	for index, diff := range s.diffs {
+		if diff.encoded == nil {
+			continue
+		}
+		for _, arc := range diff.encoded.sharedArcs {
+			bit := int(arc)*len(s.diffs) + index
+			s.sharedBits[bit/8] |= 1 << (bit % 8)
+		}
+	}
+}
+
+// isShared reports whether the sharedArcs of the encoded stream of change hold arc.
+func (s *changeSet) isShared(change entryChange, arc topology.ArcIndex) bool {
+	bit := int(arc)*len(s.diffs) + int(change.diffIndex)
+	return s.sharedBits[bit/8]&(1<<(bit%8)) != 0
 }
 
 // sortByNode is a stable counting sort of changes, whose nodes are parallel to them. s.offsets must hold the count of each node.
