@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -19,7 +20,7 @@ const (
 	refusalWarning = "no plan avoids what is down or drained"
 	cutOffWarning  = "failures have cut off"
 	// maxRefusalReadCount bounds the streams that one poll reads from the managers.
-	maxRefusalReadCount = 32
+	maxRefusalReadCount = 64
 )
 
 // Recovery describes how long the streams or receivers that a failure has affected took to recover.
@@ -52,20 +53,15 @@ func (b *benchmark) followRecovery(ctx context.Context, failedAt time.Time, affe
 		delete(pending, id)
 	}
 	for len(pending) > 0 && ctxtime.Sleep(ctx, recoveryPollInterval) == nil {
-		tables, pendingCount := b.network.CopyTables(func(id string) bool { return pending[id] > 0 }), len(pending)
+		tables := b.network.CopyTables(func(id string) bool { return pending[id] > 0 })
 		for id := range pending {
 			if recoveredAt := findRecoveryTime(tables, id); !recoveredAt.IsZero() {
 				finishStream(id, recoveredAt)
 			}
 		}
-		if len(pending) < pendingCount && len(pending) > maxRefusalReadCount {
-			continue // Reads would add to the load of the replanning.
-		}
-		for _, id := range slices.Collect(maps.Keys(pending))[:min(len(pending), maxRefusalReadCount)] {
-			if b.isRefused(ctx, id) {
-				recovery.RefusedCount += pending[id]
-				finishStream(id, time.Now())
-			}
+		for _, id := range b.selectRefused(ctx, slices.Collect(maps.Keys(pending))[:min(len(pending), maxRefusalReadCount)]) {
+			recovery.RefusedCount += pending[id]
+			finishStream(id, time.Now())
 		}
 	}
 	for id, weight := range pending {
@@ -76,6 +72,22 @@ func (b *benchmark) followRecovery(ctx context.Context, failedAt time.Time, affe
 	recovery.MedianSeconds, recovery.P90Seconds = computeQuantile(seconds, 0.5), computeQuantile(seconds, 0.9)
 	recovery.P99Seconds, recovery.MaxSeconds = computeQuantile(seconds, 0.99), computeQuantile(seconds, 1)
 	return recovery
+}
+
+// selectRefused reads the streams concurrently, so that the reads add little to the time that they measure.
+func (b *benchmark) selectRefused(ctx context.Context, ids []string) (refusedIDs []string) {
+	isRefused := make([]bool, len(ids))
+	var reads sync.WaitGroup
+	for index, id := range ids {
+		reads.Go(func() { isRefused[index] = b.isRefused(ctx, id) })
+	}
+	reads.Wait()
+	for index, id := range ids {
+		if isRefused[index] {
+			refusedIDs = append(refusedIDs, id)
+		}
+	}
+	return refusedIDs
 }
 
 // isRefused reports whether the managers have found no bypass for the stream id, or only one that omits receivers that are cut off.
