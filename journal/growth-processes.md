@@ -11,6 +11,8 @@ and 14,000 is the most that a host has carried. The first cluster therefore has 
 
 With 36 hosts, any that runs at half its speed is saturated (runs a1 and a2). Do the promises hold when each host needs only a quarter of its cores? (Run a3, 64 hosts for the nodes)
 
+Run a3 predates the followers' bypasses and the shorter detours, and left 2,838 streams `recovering`. Do the promises hold now, and do those streams lack capacity or time? (Runs b1 and later)
+
 ## Answer
 
 The managers admit all 4,000 streams and P1 holds. No reliable message is lost through the deaths of the leader, of the busiest relay and of all managers.

@@ -30,6 +30,8 @@ type Options struct {
 	// DisableRateSearch omits the rate and the start that a refusal suggests, which saves
 	// about ten plans for each refusal where no caller reads them.
 	DisableRateSearch bool
+	// DefersRearrangement lets a Decision on a create have a Refusal.
+	DefersRearrangement bool
 	// AllowProbes admits probe:// URLs, which only the gateways of an emulated cluster can open.
 	AllowProbes bool
 }
@@ -42,6 +44,8 @@ type Input struct {
 	Health *Health
 	// ChurningCircuits is the result of the leader's Health.ListChurningCircuits on a follower, which has no Health.
 	ChurningCircuits []string
+	// HasReplanBacklog tells that many streams on air wait for protection. A new stream's bypass then waits in the same queue.
+	HasReplanBacklog bool
 	// Now is the managers' time. Actor is a token's name, for events.
 	Now     time.Time
 	Actor   string
@@ -58,6 +62,8 @@ type Input struct {
 	subject *state.Stream
 	// mayPreempt is set for a request that may displace other streams.
 	mayPreempt bool
+	// mayRearrange is set in the decision of a rearrangement.
+	mayRearrange bool
 
 	retryCount int
 	// clearedPlan is the plan for which an earlier decision on the request made room, or that of a PlanSuggestion.
@@ -88,6 +94,8 @@ type Decision struct {
 	// waits at most ComputeAwaitTimeout until State.IsSettled(Await), and then decides Retry.
 	Retry Request
 	Await []string
+	// Refusal, unless nil, tells that Retry is a rearrangement, and is the answer if the caller has no time for that.
+	Refusal error
 	// Claim, unless nil, replaces the request's claim from Command on.
 	Claim *Claim
 

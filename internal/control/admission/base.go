@@ -77,7 +77,7 @@ func (in Input) planRequested(stream *state.Stream) ([]state.Generation, *refuse
 	generations := []state.Generation{base}
 	damped := in
 	damped.State = in.Health.dampOutage(in.State)
-	if in.State.Excluded().Intersects(base.Plan) || damped.State.Outage().Intersects(base.Plan) {
+	if in.State.Excluded().Intersects(base.Plan) || (damped.State.Outage().Intersects(base.Plan) && !in.defersBypass(stream)) {
 		if bypass, err := damped.planBypass(stream, base); err == nil {
 			generations = append(generations, bypass)
 		}
@@ -86,6 +86,11 @@ func (in Input) planRequested(stream *state.Stream) ([]state.Generation, *refuse
 		return nil, refused
 	}
 	return generations, in.checkHigherRate(stream, generations)
+}
+
+// defersBypass reports whether stream is new, and starts on its detours like the streams that wait for their bypasses.
+func (in Input) defersBypass(stream *state.Stream) bool {
+	return in.HasReplanBacklog && len(stream.Generations) == 0
 }
 
 // checkHigherRate refuses generations with a higher rate if the outage leaves a receiver only on the older ones, which are not reserved for it.
@@ -149,6 +154,7 @@ func (in Input) planPreferred(stream *state.Stream, avoided []topology.FailureIn
 func (in Input) planAvoiding(stream *state.Stream, avoided []topology.FailureIndex) (state.Generation, *refusedPlan) {
 	request := newPlanRequest(in.State.Graph(), stream)
 	request.Avoid = avoided
+	request.StopsAtSaturatedCut = in.defersBypass(stream) && planner.RepairsBypasses(in.State.Graph())
 	if stored := in.State.FindStream(stream.ID); stored != nil && !stored.IsPreempted() && stored.Period.GetReserved().Covers(stream.Period.GetReserved()) {
 		request.AdmittedBases = stored.ListBasePlans()
 	}

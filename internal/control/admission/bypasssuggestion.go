@@ -5,17 +5,26 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/planner"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
+// During a backlog, a follower leaves 1/headroomDivisor of each arc to the plans that its state lacks. They would otherwise
+// all take the last capacity of the same arcs, and the leader would plan them again. See journal/creates-on-a-full-network.md.
+const headroomDivisor = 64
+
 // SuggestionRequest asks another replica for the plans of one stream. It has what only the leader knows.
 type SuggestionRequest struct {
 	ID string `json:"id"`
 	// Spec is that of a new stream. Without it, the request is for a bypass of the existing one.
 	Spec *api.StreamSpec `json:"spec,omitempty"`
+	// Position is that of the leader's state. A refusal is valid only on a state that is at least as new.
+	Position nodeapi.Position `json:"position,omitzero"`
+	// HasReplanBacklog is that of the leader's Input, except that a second attempt at a bypass may use the headroom.
+	HasReplanBacklog bool `json:"replan_backlog,omitempty"`
 	// NeedsSearch is set if a partial repair of the base plan is not enough.
 	NeedsSearch bool `json:"needs_search,omitempty"`
 	// Down and AvoidedLinks are what a bypass must avoid, besides the drains.
@@ -34,7 +43,8 @@ type BypassSuggestion struct {
 
 // NewSuggestionRequest returns the request for r.Suggestion.
 func (r CreateStream) NewSuggestionRequest(in Input) SuggestionRequest {
-	request := SuggestionRequest{ID: r.ID, Spec: &r.Spec, ChurningCircuits: in.Health.ListChurningCircuits()}
+	request := SuggestionRequest{ID: r.ID, Spec: &r.Spec, Position: in.State.Position(), ChurningCircuits: in.Health.ListChurningCircuits()}
+	request.HasReplanBacklog = in.HasReplanBacklog
 	if in.State.HasTopology() {
 		request.Down = in.Health.dampOutage(in.State).Outage().IDs()
 	}
@@ -48,6 +58,7 @@ func (r ReplanStream) NewSuggestionRequest(in Input) (_ SuggestionRequest, isUse
 		return SuggestionRequest{}, false
 	}
 	request := SuggestionRequest{ID: r.ID, NeedsSearch: r.isRetry, Down: conditions.Outage().IDs(), AvoidedLinks: conditions.ListAvoidedLinks()}
+	request.HasReplanBacklog = in.HasReplanBacklog && !r.isRetry
 	return request, needsCover(stream) || conditions.Unavailable().Intersects(stream.Base().Plan)
 }
 
@@ -58,8 +69,16 @@ func (r SuggestionRequest) Suggest(in Input) (*PlanSuggestion, error) {
 	}
 	in.State = in.State.SelectOutage(r.Down).SelectAvoidedLinks(r.AvoidedLinks)
 	in.ChurningCircuits = r.ChurningCircuits
+	in.HasReplanBacklog = r.HasReplanBacklog
+	if r.HasReplanBacklog && !in.State.Ledger().HasBookings() {
+		in.State = in.State.SelectHeadroom(headroomDivisor)
+	}
 	if r.Spec != nil {
-		return SuggestPlan(in, r.ID, *r.Spec)
+		suggestion, err := SuggestPlan(in, r.ID, *r.Spec)
+		if err == nil && suggestion.IsRefused && in.State.Position().Compare(r.Position) < 0 {
+			return nil, errors.New("the plan lacks capacity on a state that precedes the request")
+		}
+		return suggestion, err
 	}
 	stream, err := FindStream(in.State, r.ID)
 	if err != nil {

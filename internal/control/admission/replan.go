@@ -36,7 +36,7 @@ func (r ReplanStream) decide(in Input) (Decision, error) {
 	in = in.selectAllTime()
 	in.State = in.Health.selectReplanConditions(in.State)
 	in = in.selectStream(stream)
-	in.searchesForBypass = r.isRetry
+	in.searchesForBypass = r.isRetry && !r.IsCutOff // No search completes a bypass to a receiver that no reconnection reaches.
 	in.suggestion = r.Suggestion
 	if r.IsCutOff {
 		// Protection waits for a later attempt, so that the other streams' reconnections get capacity first.
@@ -132,7 +132,7 @@ func (r ReplanStream) addAvailableBypass(in Input, stream *state.Stream, generat
 		replaced = stream.Newest()
 	}
 	if !in.State.Unavailable().Intersects(replaced.Plan) && !needsCover(stream) {
-		if replaced.IsPartial {
+		if replaced.IsPartial && !r.IsCutOff {
 			return in.completeBypass(stream), nil
 		}
 		return generations, nil

@@ -57,15 +57,14 @@ func (r CreateStream) decide(in Input) (Decision, error) {
 		return Decision{}, err
 	}
 	in.mayPreempt = r.Preempt
-	generations := in.planSuggested(stream, r.Suggestion)
+	generations, refused := in.planSuggested(stream, r)
 	if generations == nil {
 		in = in.selectStream(stream)
-		var refused *refusedPlan
-		if generations, refused = in.planRequested(stream); refused != nil {
-			if err := in.checkHandoversOfClosestPlan(stream, refused); err != nil {
-				return Decision{}, err
-			}
-			return in.defragmentOrRefuse(r, refused)
+		if refused == nil {
+			generations, refused = in.planRequested(stream)
+		}
+		if refused != nil {
+			return r.decideRefused(in, stream, refused)
 		}
 	}
 	stream.LatencyParts = computeLatencyParts(graph, generations[0], spec)
@@ -77,6 +76,20 @@ func (r CreateStream) decide(in Input) (Decision, error) {
 		state.Command{Streams: []state.StreamChange{{ID: r.ID, Definition: &stream.Definition, Schedule: &stream.Schedule, Add: generations}}},
 		in.newEvent(api.EventStreamCreated, r.ID, "%s", strings.Join(append([]string{description}, describeTakes(displacedIDs)...), "; ")),
 	), nil
+}
+
+// decideRefused makes room for the selected stream, now or in a later decision, or refuses it.
+func (r CreateStream) decideRefused(in Input, stream *state.Stream, refused *refusedPlan) (Decision, error) {
+	if err := in.checkHandoversOfClosestPlan(stream, refused); err != nil {
+		return Decision{}, err
+	}
+	r.Suggestion = nil // A retry has a newer state.
+	if r.defersRearrangement(in) {
+		if decision, isDeferred := r.deferRearrangement(in, refused); isDeferred {
+			return decision, nil
+		}
+	}
+	return in.defragmentOrRefuse(r, refused)
 }
 
 // replaceRevokedSource names the partner as the source if spec.Source is a pair that resolves to a revoked gateway.

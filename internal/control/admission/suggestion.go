@@ -20,13 +20,15 @@ const outdatedShareDivisor, priceStepDivisor = 8, 32
 type PlanSuggestion struct {
 	TopologyVersion uint64     `json:"topology_version"`
 	Plan            *plan.Plan `json:"plan"`
+	// IsRefused is set, in place of the fields below, if Plan is only the closest of the plans that lacked capacity.
+	IsRefused bool `json:"refused,omitempty"`
 	// FreeBps is the result of listFreeBps on the ledger.Ledger.ComputeBound of the state that Plan was made for.
 	FreeBps []int64 `json:"free_bps"`
 	// Bypass is set if Plan uses something that is down. For a ReplanStream, Plan is the stream's base and FreeBps is empty.
 	Bypass *BypassSuggestion `json:"bypass,omitempty"`
 }
 
-// SuggestPlan returns the plans for a CreateStream, if they fit without a change of another stream. in.State must have a topology.
+// SuggestPlan returns the plans for a CreateStream, without a change of another stream. in.State must have a topology.
 func SuggestPlan(in Input, id string, requested api.StreamSpec) (*PlanSuggestion, error) {
 	spec, err := CompleteSpec(in.State, id, requested)
 	if err != nil {
@@ -40,12 +42,15 @@ func SuggestPlan(in Input, id string, requested api.StreamSpec) (*PlanSuggestion
 	selected := in.selectNewStream(stream, listArcMargins(in.State.Ledger(), stream))
 	base, refused := selected.planBase(stream)
 	if refused != nil {
+		if closest := selected.suggestRefusedPlan(refused); closest != nil {
+			return closest, nil
+		}
 		return nil, refused.err
 	}
 	arcs := listPlanArcs(in.State.Graph(), base.Plan, stream)
 	suggestion := &PlanSuggestion{TopologyVersion: in.State.TopologyVersion(), Plan: base.Plan}
 	suggestion.FreeBps = listFreeBps(in.State.Ledger().ComputeBound(stream.NewHolding(arcs)), arcs)
-	if selected.State.Outage().Intersects(base.Plan) {
+	if selected.State.Outage().Intersects(base.Plan) && !in.defersBypass(stream) {
 		suggestion.Bypass = in.selectStream(stream).suggestBypass(stream, base)
 	}
 	return suggestion, nil
@@ -118,22 +123,33 @@ func (s *PlanSuggestion) isOutdated(reserved *ledger.Ledger, arcs plan.Reservati
 	return false
 }
 
-// planSuggested returns the result of planRequested that starts from suggestion, or nil if that is nil, outdated or refused.
+// planSuggested returns the result of planRequested that starts from suggestion, or nothing if that is nil or outdated.
+// It returns a refusal only if a rearrangement would repeat the search.
 // Beside bookings it saves the peak of the whole network, without which the planner may only check the plan.
-func (in Input) planSuggested(stream *state.Stream, suggestion *PlanSuggestion) []state.Generation {
+func (in Input) planSuggested(stream *state.Stream, r CreateStream) ([]state.Generation, *refusedPlan) {
+	suggestion, keepsRefusal := r.Suggestion, r.defersRearrangement(in) && !in.State.Ledger().HasBookings()
 	if suggestion == nil || suggestion.Plan == nil || suggestion.TopologyVersion != in.State.TopologyVersion() || in.clearedPlan != nil {
-		return nil
+		return nil, nil
 	}
 	arcs := listPlanArcs(in.State.Graph(), suggestion.Plan, stream)
 	in = in.selectNewStream(stream, arcs)
-	if suggestion.isOutdated(in.State.Ledger(), arcs) {
-		return nil
+	if suggestion.IsRefused && r.defersRearrangement(in) {
+		if refused := in.checkRefusedPlan(stream, suggestion.Plan); refused != nil {
+			return nil, refused
+		}
+	}
+	// The bypasses of a backlog change every price, but only until the failure ends.
+	if !in.HasReplanBacklog && suggestion.isOutdated(in.State.Ledger(), arcs) {
+		return nil, nil
 	}
 	in.clearedPlan = suggestion.Plan
 	in.suggestion = suggestion
 	generations, refused := in.planRequested(stream)
-	if refused != nil || (in.allTime.Ledger().HasBookings() && (len(generations) > 1 || !generations[0].Plan.Equal(suggestion.Plan))) {
-		return nil
+	if refused != nil && keepsRefusal {
+		return nil, refused
 	}
-	return generations
+	if refused != nil || (in.allTime.Ledger().HasBookings() && (len(generations) > 1 || !generations[0].Plan.Equal(suggestion.Plan))) {
+		return nil, nil
+	}
+	return generations, nil
 }

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/config"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/archive"
@@ -193,8 +194,9 @@ func (m *manager) serveAPI(ctx context.Context) error {
 	handler := httpapi.NewServer(httpapi.Config{
 		Credentials: m.Credentials, Replica: m.replica, Store: m.store, Watches: m.watches, Consistency: m.consistency,
 		Archive: m.archive, Metrics: metrics.NewRegistry(m.sampleMetrics), GetSession: m.session.Load, Logger: m.Logger,
-		Planner: remoteplan.NewHandler(func() admission.Input {
-			return admission.Input{State: m.store.Load(), Now: m.replica.GetTime(), Options: m.Admission}
+		Planner: remoteplan.NewHandler(func(ctx context.Context, position nodeapi.Position) admission.Input {
+			current, _ := m.store.WaitUntil(ctx, func(current *state.State) bool { return current.Position().Compare(position) >= 0 })
+			return admission.Input{State: current, Now: m.replica.GetTime(), Options: m.Admission}
 		}),
 	})
 	defer handler.Close()

@@ -129,6 +129,14 @@ func newRefusalOfAllShortfalls(graph *topology.Graph, closest *plan.Plan, shortf
 	return refusal
 }
 
+// CheckCapacity returns the refusal that has p as its closest plan, or nil if p fits beside others.
+func CheckCapacity(others *ledger.Ledger, p *plan.Plan, request Request) *Refusal {
+	if shortfalls := ListShortfalls(others, p, request); len(shortfalls) > 0 {
+		return newCapacityRefusal(others.Graph(), p, shortfalls)
+	}
+	return nil
+}
+
 func newCapacityRefusal(graph *topology.Graph, closest *plan.Plan, shortfalls []ledger.Shortfall) *Refusal {
 	return &Refusal{
 		Reason: ReasonCapacity, Message: shortfalls[0].Describe(graph),

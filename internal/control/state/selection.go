@@ -6,6 +6,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 // A selection is a read-only State that shows only what matters at some time. Its ledger has no time axis,
@@ -40,6 +41,19 @@ func (s *State) SelectNewStream(stream *Stream, reservations plan.Reservations) 
 	}
 	selection := s.SelectConditions(stream).Clone()
 	selection.ledger = s.ledger.ComputeBound(stream.NewHolding(reservations))
+	return selection
+}
+
+// SelectHeadroom returns a read-only state in which each arc between relays has less free capacity, by 1/divisor of what is reservable.
+func (s *State) SelectHeadroom(divisor int64) *State {
+	selection := s.Clone()
+	selection.ledger = s.ledger.Clone()
+	for arc := range topology.ArcIndex(s.graph.ArcCount()) {
+		if ends := s.graph.Arc(arc); s.graph.IsRelay(ends.From) && s.graph.IsRelay(ends.To) {
+			reservableBps := s.ledger.ReservableBps(arc)
+			selection.ledger.AddPrimary(arc, max(0, min(reservableBps/divisor, reservableBps-s.ledger.LoadBps(arc))))
+		}
+	}
 	return selection
 }
 

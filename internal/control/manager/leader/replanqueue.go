@@ -81,6 +81,12 @@ func (q *replanQueue) finishTask(task *replanTask) {
 	delete(q.tasks, task.request.ID)
 }
 
+func (q *replanQueue) countTasks() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.tasks)
+}
+
 // getDecidingLimit gives cut-off receivers every worker. Protection leaves half of them for its tables and for operators' requests.
 // While the followers plan, a task mostly waits, so more are in progress.
 // Optional tasks run one at a time, because each deletion makes them due again.

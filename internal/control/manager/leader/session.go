@@ -66,6 +66,10 @@ type Session struct {
 	// Operators and the reconciler have separate planner pools, so that re-protection never queues behind creates.
 	// Previews of drains and deratings replan many streams, so they have a third.
 	requestPool, replanPool, previewPool *plannerPool
+	// rearrangementPool continues the creates that lack capacity, so that they do not delay those that fit.
+	rearrangementPool *plannerPool
+	// hasReplanBacklog is true while at least minRemoteBacklog streams in the tables wait for a ReplanStream during an outage.
+	hasReplanBacklog atomic.Bool
 
 	// suggestionCount counts the creates and replans that wait for a follower.
 	suggestionCount  atomic.Int64
@@ -98,7 +102,8 @@ func NewSession(config Config) *Session {
 		previewPool: newPlannerPool(max(1, runtime.GOMAXPROCS(0)/2), planningTimeout),
 		begun:       make(chan struct{}),
 
-		suggestionWindow: semaphore.NewWeighted(int64(suggestionsPerWorker * runtime.GOMAXPROCS(0))),
+		rearrangementPool: newPlannerPool(max(1, runtime.GOMAXPROCS(0)/2), maxRequestQueueDelay),
+		suggestionWindow:  semaphore.NewWeighted(int64(suggestionsPerWorker * runtime.GOMAXPROCS(0))),
 	}
 }
 
@@ -145,7 +150,10 @@ func (s *Session) BuildView(current *state.State) view.View {
 
 func (s *Session) buildInput(current *state.State, actor string) admission.Input {
 	now := s.config.Log.GetTime()
-	return admission.Input{State: current, Health: s.monitor.GetRecentHealth(now, current), Now: now, Actor: actor, Options: s.config.Options}
+	return admission.Input{
+		State: current, Health: s.monitor.GetRecentHealth(now, current), Now: now, Actor: actor, Options: s.config.Options,
+		HasReplanBacklog: s.hasReplanBacklog.Load(),
+	}
 }
 
 func newNoQuorumProblem(cause error) error {

@@ -19,7 +19,7 @@ const (
 
 // needsSuggestion is true while the decisions in progress would take half of the leader's cores, because only the leader can do the rest of each request.
 func (s *Session) needsSuggestion(create admission.CreateStream) bool {
-	pendingCount := s.requestPool.countCallers() + s.replanPool.countCallers() + int(s.suggestionCount.Load())
+	pendingCount := s.requestPool.countCallers() + s.replanPool.countCallers() + s.rearrangementPool.countCallers() + int(s.suggestionCount.Load())
 	// The repetition of a create needs no plan.
 	return s.config.SuggestPlan != nil && 2*pendingCount >= s.requestPool.workerCount && s.config.Store.Load().FindStream(create.ID) == nil
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 )
 
@@ -27,7 +28,8 @@ const (
 )
 
 // NewHandler returns the handler of Path. It leaves a quarter of the cores to the follower's other work.
-func NewHandler(buildInput func() admission.Input) http.Handler {
+// buildInput must wait until its state has reached the position, or its context ends.
+func NewHandler(buildInput func(context.Context, nodeapi.Position) admission.Input) http.Handler {
 	workers := semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4)))
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		var received admission.SuggestionRequest
@@ -43,7 +45,7 @@ func NewHandler(buildInput func() admission.Input) http.Handler {
 			return
 		}
 		defer workers.Release(1)
-		suggestion, err := received.Suggest(buildInput())
+		suggestion, err := received.Suggest(buildInput(ctx, received.Position))
 		if err != nil {
 			http.Error(response, err.Error(), http.StatusUnprocessableEntity)
 			return
@@ -59,9 +61,9 @@ type Client struct {
 }
 
 // NewClient returns a Client that calls the results of listFollowers, which are the other members that are up.
-// It assumes that they have as many cores as this replica, and so gives each a few more calls than it has workers.
+// It assumes that they have as many cores as this replica, and gives each two calls for each core, because half of them are in transit.
 func NewClient(httpClient *http.Client, listFollowers func() []api.TopologyManager) *Client {
-	return &Client{httpClient, callQueue{listFollowers: listFollowers, maxCallCount: runtime.GOMAXPROCS(0), callCounts: map[string]int{}}}
+	return &Client{httpClient, callQueue{listFollowers: listFollowers, maxCallCount: 2 * runtime.GOMAXPROCS(0), callCounts: map[string]int{}}}
 }
 
 // SuggestPlan returns a follower's answer to planRequest.

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
@@ -24,7 +25,7 @@ func TestFollowerReturnsThePlanOfItsState(t *testing.T) {
 			return []api.TopologyManager{{Address: follower.Listener.Addr().String()}}
 		})
 	}
-	current, expected := newClient(NewHandler(func() admission.Input { return in })), must.Get(admission.SuggestPlan(in, "news", spec))
+	current, expected := newClient(NewHandler(func(context.Context, nodeapi.Position) admission.Input { return in })), must.Get(admission.SuggestPlan(in, "news", spec))
 	if actual, err := current.SuggestPlan(t.Context(), admission.SuggestionRequest{ID: "news", Spec: &spec}); err != nil || !actual.Plan.Equal(expected.Plan) || actual.TopologyVersion != 1 {
 		t.Errorf("the suggestion is %+v with error %v, expected %+v", actual, err, expected)
 	}
