@@ -87,6 +87,7 @@ The testers and reviewers that the entries mention are language models that had 
 - [The control plane's CPU during bursts](control-plane-cpu.md)
 - [The request rate with table copies](growth-rate.md)
 - [The managers at the growth target](managers-at-growth.md)
+- [Creates on a full network](creates-on-a-full-network.md)
 
 ### Inputs and outputs
 

@@ -15,8 +15,10 @@ Run a3 predates the followers' bypasses and the shorter detours, and left 2,838 
 
 ## Answer
 
-The managers admit all 4,000 streams and P1 holds. No reliable message is lost through the deaths of the leader, of the busiest relay and of all managers.
-P2 to P4 do not hold on these hosts: gaps and latencies exceed 300 ms all the time, with or without a fault, and 32,684 best-effort messages were lost.
+The managers admit all 4,000 streams and P1 holds. In a3 and b1, no reliable message is lost through the deaths of the leader, of the busiest relay and of all managers.
+P2 to P4 do not hold on these hosts: gaps and latencies exceed 300 ms all the time, with or without a fault.
+The best run, b1, had a longest gap of 890 ms and lost 2 best-effort messages. In b2, one host lost half of its time, and 14,897 reliable messages were not delivered.
+Most streams stay `recovering` while the relay is down, because the network lacks the capacity for a second failure.
 
 ## Runs
 
@@ -62,6 +64,45 @@ The nodes took 146 cores, and none more than 311 MiB. The leader took 3.7 to 5.5
   that went down led to one host: twice the one with 60% steal, and once one that stalled for 230 ms. The gaps after the leader's death came from the latter.
 - Primary paths have up to 46 hops, so nearly every stream crosses a stalling host. Batches of 8 ms at each hop would alone exceed the latency limit, which may explain some of the 924,000 `starved` violations.
 - Re-protection did not finish. 45 s after the death, 2,838 streams were still `recovering`, and the count had stopped falling. I did not find out whether they lacked capacity.
+
+## Runs b1 and b2
+
+They have the workload of a3, on hosts without AVX-512, and `2eec1283` with the first version of [the changes for a full network](creates-on-a-full-network.md).
+For b2 I dropped the ten hosts with the most steal in b1, which again predicted nothing. It also polled the status every 2 s and took one backup, which loads the leader. Both took 169 core-hours.
+
+| | a3 | b1 | b2 |
+| --- | --- | --- | --- |
+| Hosts; mean steal of the worst one | 68; 60% | 68; 31% | 58; 46% |
+| Admitted; 99th percentile, s | 4,000; 1.7 | 4,000; 1.0 | 4,000; 2.2 |
+| P1; P2 to P4 | Held; broken | Held; broken | Held; broken |
+| Reliable; best-effort messages lost | 0; 32,684 | 0; 2 | 14,897; 596,114 |
+| Gaps over the limit; `starved` violations | 285,000; 924,000 | 45,000; 530,000 | 768,000; 1,766,000 |
+| Gaps after the leader's death, at 50 / 90 / 99 / 100%, ms | 157 / 415 / 1,533 / 2,716 | 121 / 199 / 322 / 728 | 176 / 477 / 1,356 / 3,148 |
+| After the death of `r9` | 204 / 591 / 1,018 / 2,391 | 192 / 292 / 462 / 890 | 288 / 2,504 / 6,409 / 17,063 |
+| Without managers | 186 / 307 / 559 / 910 | 172 / 264 / 352 / 663 | 216 / 379 / 565 / 984 |
+| After their restart | 211 / 420 / 689 / 2,866 | 180 / 272 / 374 / 749 | 212 / 519 / 2,466 / 4,666 |
+| Detect; subscribe; replay, at 50 / 90 / 100%, ms | Above | 12 / 18 / 18; 106 / 349 / 1,165; 41 / 288 / 1,199 | 16 / 19 / 34; 189 / 352 / 900; 186 / 644 / 1,813 |
+| Mean relay: computing, sending, waiting for a core, idle, % | 22, 8, 12, 58 | 32, 10, 14, 44 | 32, 9, 17, 42 |
+| Cores in all | 146 | 197 | 188 |
+
+- **b1.** Of the long gaps, 79% have the cause `overload`, 12% `stall` and 8% `failure`. The longest follows a detour of 18 hops, two of whose relays stalled for 67 to 82 ms three times.
+- **b2.** Links went down 2,166 times without a fault, nearly all of them to eight relays, and the longest gaps name two of those as stalled for up to 14.7 s in all. One host had 46% steal and 72% CPU load.
+  I did not check that it held those relays, nor trace the lost reliable messages. A latency reached 24 s, and a source keeps only 11 s.
+
+### Why streams stay `recovering`
+
+In b2 the count was 3,461 four seconds after the death of `r9`, 3,073 after 20 s and 2,828 after 52 s. It counts a stream with any exposure that the topology could avoid, whatever the capacity.
+The backup of 20 s after the death, with the leader and only one follower, has:
+
+| Streams that use what is down | Count | Of those, with uncovered arcs |
+| --- | --- | --- |
+| A complete bypass | 897 | 391 |
+| A partial bypass, for lack of capacity | 1,197 | 783 |
+| A bypass over a link that has since failed | 234 | 140 |
+| Still waiting | 1,234 | 487 |
+| Refused | 0 | |
+
+So only a quarter of the current bypasses leave no exposure for lack of capacity. At that share 2,700 streams remain, which agrees with the count. The generated network is sized for one failure.
 
 ## What stands in the way
 

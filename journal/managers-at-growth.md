@@ -291,6 +291,8 @@ It now begins 20 s later. So its 0.37 cores are not all a gain of the product. T
 - **Reads after a failure** compute each exposure twice, before and after its bypass, and take up to 1.2 s.
 - **At 1,000 relays and 10,000 streams,** by extrapolation from a plan's 88 ms against 22, a bypass takes about 60 ms. The followers' twelve workers then need 45 s for 9,000 streams with no create beside them. I did not run that.
 
+[Creates on a full network](creates-on-a-full-network.md) continues this.
+
 ## Leaders that are paused in turn
 
 With leaders paused less than 5 s apart, answers took 2, 4 or 8 s. An agent doubled its watch timeout after three timeouts, and reset it only after 5 s without one,

@@ -91,3 +91,18 @@ The simulation then showed 38 ms for a stream whose expected gap was 25.6. A fee
 With the lead in the estimate, the same plans had 37.6 ms. With it in the planner they have 29.8, and with a preferred gap of 18 ms 28.1.
 
 All five workloads need the same backbone as before. On a network of seven relays that is filled to the last stream without defragmentation, 13 capacities admitted 333 streams in place of 337.
+
+## The limit on idle hosts, again
+
+With only the busy round trip in the penalty, a detour of two long hops was free, and the small network's longest rose from 26.4 to 28.3 ms.
+The penalty now takes the larger excess of the busy round trip and of the idle one. The latter decides only for detours of up to three hops.
+
+| Preferred idle round trip | Small: longest detour, ms | Palomar: longest gap, ms | Mean gap, ms | Mean hops of a detour |
+| --- | --- | --- | --- | --- |
+| None | 28.3 in three seeds | 28.2, 29.8, 29.1 | 22.03 | 3.08 |
+| 60 ms | 30.2 in three | 25.9, 29.8, 29.1 | 22.03 | 3.08 |
+| 58 ms | 26.4 in one of six, and 28.0 to 30.2 | | | |
+| **56 ms**, as with the region search | 26.4 in five of six, and 29.2 | 28.5, 26.8, 27.5 | 22.04 | 3.09 |
+
+The small network is nearly full, so which stream gets the short links decides the result. Palomar's peak still needs a backbone scale of 0.80:
+it refuses 0.23% there and 1.13% at 0.79, against 0.46% and 1.53%. I did not run the other four workloads again.
