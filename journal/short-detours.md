@@ -95,7 +95,7 @@ All five workloads need the same backbone as before. On a network of seven relay
 ## The limit on idle hosts, again
 
 With only the busy round trip in the penalty, a detour of two long hops was free, and the small network's longest rose from 26.4 to 28.3 ms.
-The penalty now takes the larger excess of the busy round trip and of the idle one. The latter decides only for detours of up to three hops.
+I tried a penalty that takes the larger excess of the busy round trip and of the idle one. The latter decides only for detours of up to three hops.
 
 | Preferred idle round trip | Small: longest detour, ms | Palomar: longest gap, ms | Mean gap, ms | Mean hops of a detour |
 | --- | --- | --- | --- | --- |
@@ -106,3 +106,6 @@ The penalty now takes the larger excess of the busy round trip and of the idle o
 
 The small network is nearly full, so which stream gets the short links decides the result. Palomar's peak still needs a backbone scale of 0.80:
 it refuses 0.23% there and 1.13% at 0.79, against 0.46% and 1.53%. I did not run the other four workloads again.
+
+**Not kept.** With the new plans, `TestCatchUpAfterAPartitionNeitherPausesNorDelaysOthers` has a pause of 304 ms at seed 3, and `TestPrioritiesUnderASevereOverloadOfOneNode` fails.
+Both pass without the change. I did not find out whether the plans are worse or only expose faults of the nodes. The limit of 28 ms stays in the test, marked as a known bug.

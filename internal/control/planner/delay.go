@@ -13,8 +13,6 @@ const (
 	preferredGapMs = 18
 	// preferredRecoveryMs applies to the gap after detection when the detour has no standby feed: its whole round trip on busy hosts.
 	preferredRecoveryMs = 72
-	// preferredIdleRecoveryMs applies to the same gap on idle hosts. It is the lower limit for a detour of few, long hops.
-	preferredIdleRecoveryMs = 56
 	// preferredStretchMs applies to the excess of a receiver's primary path over its shortest path.
 	preferredStretchMs = 20
 	// stretchWeight is what 1 ms of that excess counts, beside 1 ms of gap.
@@ -59,9 +57,8 @@ func (ev *evaluator) chargeDetourDelay(s *solution, v, origin vertex, delayMs fl
 	isSlow := ev.chargeDelayExcess(s, v, gapMs+ev.packetSpacingMs-preferredGapMs, &s.maxExcessMs)
 	if !ev.isHitless {
 		roundTripMs := 2 * (delayMs + hopMs*float64(s.detourHops[v]))
-		busyRoundTripMs := 2 * (delayMs + busyHopMs*float64(s.detourHops[v]))
-		excessMs := ev.packetSpacingMs + max(busyRoundTripMs-preferredRecoveryMs, roundTripMs-preferredIdleRecoveryMs)
-		if ev.chargeDelayExcess(s, v, excessMs, &s.maxRecoveryExcessMs) {
+		recoveryMs := 2*(delayMs+busyHopMs*float64(s.detourHops[v])) + ev.packetSpacingMs
+		if ev.chargeDelayExcess(s, v, recoveryMs-preferredRecoveryMs, &s.maxRecoveryExcessMs) {
 			isSlow = true
 		}
 		switchoverMs = max(switchoverMs, convertToMs(plan.DetectionTime)+2*delayMs)
