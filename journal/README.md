@@ -310,6 +310,7 @@ Each entry has the symptom, the cause, and the fix or the reason why there is no
 - [A returning source gateway displaced its restarted partner, and aired its backlog](returning-source-displaces-a-restarted-partner.md)
 - [A returning source displaced the backup source that was added meanwhile](returning-source-displaces-added-backup.md)
 - [A backup source without a signal turned a stall into loss](standby-without-signal-takes-over.md)
+- [A takeover of a merge's source loses the backlog of a disconnected receiver](merge-takeover-loses-a-backlog.md)
 
 ### Drains and topology changes
 
