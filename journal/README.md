@@ -73,6 +73,7 @@ The testers and reviewers that the entries mention are language models that had 
 - [Changing many streams at once](lineups.md)
 - [Previews that equal their results](previews.md)
 - [Decoding users' YAML and JSON](documents.md)
+- [Creates on a full network](creates-on-a-full-network.md)
 
 ### Managers
 
@@ -87,7 +88,6 @@ The testers and reviewers that the entries mention are language models that had 
 - [The control plane's CPU during bursts](control-plane-cpu.md)
 - [The request rate with table copies](growth-rate.md)
 - [The managers at the growth target](managers-at-growth.md)
-- [Creates on a full network](creates-on-a-full-network.md)
 
 ### Inputs and outputs
 
@@ -304,13 +304,13 @@ Each entry has the symptom, the cause, and the fix or the reason why there is no
 - [A merge put a paused backup source's old packets on air](merge-replays-old-backlog.md)
 - [A merge lost a restart that stepped back by less than 150 ms](merge-short-restart.md)
 - [A takeover by a lagging input paused the output for its skew](merge-skew-pauses-output.md)
+- [A takeover of a merge's source loses the backlog of a disconnected receiver](merge-takeover-loses-a-backlog.md)
 - [A merge that was left with one input paused or lost packets](merge-with-one-input.md)
 - [A new backup input inherited a manual selection](new-backup-inherits-selection.md)
 - [The drain of a pair's link removed the backup source](pair-link-drain-omits-backup-source.md)
 - [A returning source gateway displaced its restarted partner, and aired its backlog](returning-source-displaces-a-restarted-partner.md)
 - [A returning source displaced the backup source that was added meanwhile](returning-source-displaces-added-backup.md)
 - [A backup source without a signal turned a stall into loss](standby-without-signal-takes-over.md)
-- [A takeover of a merge's source loses the backlog of a disconnected receiver](merge-takeover-loses-a-backlog.md)
 
 ### Drains and topology changes
 
