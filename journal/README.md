@@ -152,6 +152,7 @@ The testers and reviewers that the entries mention are language models that had 
 - [Palomar's peak at full size](full-size.md)
 - [The growth target on real processes](growth-processes.md)
 - [Independent check of the promises](independent-check.md)
+- [Checking the promises on the new data plane](promise-check.md)
 - [Faults that were seen and not confirmed](unconfirmed-faults.md)
 - [Measurements of earlier builds](earlier-measurements.md)
 - [Style review](style-review.md)
