@@ -18,6 +18,9 @@ With their default two or four shards, [which the emulator can now run](emulated
 on 32 hosts of which none lost a quarter of its time (j2, k3), and in k1 and k2 with more steal. Only j1 and j2 kept every gap below 300 ms.
 A host that loses about 60% of its time for seconds still overloads its relays.
 
+The release's final build met only such hosts (l1 to l3): in each run seven or eight lost over a quarter of their time, and the worst 56% to 73%. All three lost reliable messages,
+and so did an earlier build on the hosts of l3 (l4). These runs therefore neither confirm nor refute that the final build holds the rate on quieter hosts.
+
 ## Runs
 
 The hosts are virtual machines, Zen 5 unless stated, whose traffic goes through tunnels on their own cores. Their speed and the time that their hypervisors withhold change from minute
@@ -37,6 +40,9 @@ From runs b on, I left out the 2 to 14 hosts with the most steal in a short test
 | i1 to i5 | `2a0507b` | In i1, i2 and i4 a relay counts on all its host's cores, which became the default. i4 has a shard for each 10 Gbit/s of capacity, and i5 `--shards 1` |
 | j1 to j4 | `d44955b` | Zen 3 |
 | k0 to k3 | `980fa34` | Zen 3. k0 selected the hosts |
+| l0a, l0b | `9547e6c` | Zen 4. They selected the hosts, of 58 in all |
+| l1 to l3 | `67295a7` | The final build. Each ran on the 32 hosts with the least steal in the runs before it. In l2 and l4 the busiest relay was `chi`, not `den` |
+| l4 | `df109b9` | Without the release's last changes to the engine, on the hosts of l3 and directly after it |
 
 Steal is that of the worst host over the run. A stall is a late loop or a late bundle. The gaps are each receiver's longest, at 50 / 90 / 99 / 100% of 17,176.
 
@@ -89,6 +95,12 @@ Steal is that of the worst host over the run. A stall is a late loop or a late b
 | k1 | 32 | 36% | 1,114 | 151.1 | 0 | 58 / 327 / 1,536 / 2,263 | 92 |
 | k2 | 32 | 42% | 293 | 150.8 | 0 | 80 / 328 / 1,024 / 2,705 | 88 |
 | k3 | 32 | 21% | 179 | 151.7 | 0 | 70 / 228 / 531 / 1,046 | 90 |
+| l0a | 44 | 51% | 289 | 150.0 | 9,015 | 176 / 1,044 / 6,161 / 12,160 | 86 |
+| l0b | 46 | 50% | 181 | 151.6 | 0 | 66 / 162 / 496 / 984 | 86 |
+| l1 | 32 | 73% | 724 | 127.2 | 14.3 million | 84 / 2,505 / 12,446 / 16,198 | 86 |
+| l2 | 32 | 60% | 432 | 134.5 | 7.2 million | 249 / 5,267 / 32,415 / 34,712 | 91 |
+| l3 | 32 | 56% | 492 | 149.3 | 1.4 million | 191 / 1,220 / 5,627 / 11,981 | 91 |
+| l4 | 32 | 55% | 266 | 145.1 | 2.7 million | 122 / 635 / 20,485 / 42,385 | 87 |
 
 ## Where the time goes
 
@@ -144,6 +156,12 @@ receivers behind the dead relay. The nodes' time is in percent of a core at the 
 | k1 | 22 / 46 / 73 | 145 / 305 / 1,125 | 48 / 335 / 959 | 68 / 20 / 8 / 12 | 26 / 2 / 8 / 64 |
 | k2 | 24 / 53 / 101 | 77 / 144 / 528 | 44 / 218 / 656 | 64 / 20 / 10 / 13 | 26 / 2 / 9 / 64 |
 | k3 | 18 / 21 / 21 | 58 / 100 / 365 | 24 / 159 / 402 | 66 / 20 / 9 / 12 | 26 / 2 / 8 / 64 |
+| l0a | 32 / 103 / 113 | 102 / 304 / 9,672 | 65 / 415 / 3,062 | 67 / 16 / 6 / 16 | 24 / 2 / 6 / 68 |
+| l0b | 21 / 22 / 22 | 75 / 184 / 447 | 59 / 190 / 1,374 | 70 / 16 / 4 / 17 | 24 / 2 / 4 / 71 |
+| l1 | 31 / 44 / 191 | 152 / 4,623 / 16,175 | 18 / 364 / 5,425 | 69 / 20 / 10 / 10 | 22 / 2 / 12 / 65 |
+| l2 | 40 / 82 / 209 | 160 / 3,960 / 27,934 | 36 / 388 / 7,250 | 72 / 22 / 10 / 6 | 24 / 2 / 15 / 59 |
+| l3 | 115 / 250 / 250 | 121 / 530 / 4,598 | 2 / 390 / 5,471 | 69 / 21 / 10 / 9 | 25 / 2 / 13 / 60 |
+| l4 | 21 / 46 / 46 | 75 / 241 / 29,248 | 31 / 210 / 17,785 | 67 / 20 / 10 / 10 | 24 / 2 / 11 / 64 |
 
 ### Why the last ones were last
 
@@ -169,6 +187,20 @@ For these runs I grouped the gaps above 300 ms by stream and time, and took the 
 | k2 | `mci`, `oma` and `dsm` on hosts that lost up to 64% of a second, and after the death `abq` on one with 31% steal |
 | k3 | None before 30 s. Then `sfo` and `smf`, whose two hosts lost over 50% for some seconds, and `was` and `atl`, which I did not trace |
 
+From runs l on, the report [traces each gap](gap-origins.md) above 300 ms. A traced gap has the cause `stall` or `overload`. The steal is that of the node's host in the worst second from the first of its gaps to the last.
+
+| Run | Long gaps | Traced | Of those, at over 25% steal | Most frequent nodes, with their gaps and steal |
+| --- | --- | --- | --- | --- |
+| l0a | 17,447 | 17,291 | 16,369 | `atl` 10,939 at 61%, `alb` 2,264 at 78% |
+| l0b | 434 | 433 | 341 | `stl` 169 and `mem` 153 at 63%, `lit` 92 at 8% |
+| l1 | 21,404 | 20,790 | 20,766 | `abq` 9,211, `abq-2` 3,703 and `tus` 3,460, all at 86% |
+| l2 | 39,082 | 37,871 | 37,738 | `nyc` 11,191 and `nyc-1` 5,534 at 71%, `dtw` 6,807 and `cmh` 4,344 at 72% |
+| l3 | 18,255 | 18,135 | 17,976 | `sfo` 5,493 at 65%, `den` 2,435 at 64%, `phl` 2,365 at 69% |
+| l4 | 16,562 | 16,219 | 16,086 | `sfo` 10,306 at 63%, `smf` 2,583 at 52% |
+
+So 0.7% to 3.1% of the gaps in l1 to l3 remain untraced: no one node on their known paths stalled for half of them. They last up to 21 s.
+A gap that outlasts its stall, or a path that no listing showed, would look like that. I did not examine them.
+
 In runs g, the report gave 1% to 3% of the long gaps the cause `stall`, 68% to 89% `overload`, 7% to 26% `failure` and 3% to 4% `unknown`.
 
 In runs a and b the send workers raised a relay to only 1.0 to 1.3 cores, probably because waking a halted virtual core takes long:
@@ -178,6 +210,7 @@ Repeated stalls also make links unstable, which is probably why the managers rep
 ## What stands in the way
 
 - The hosts. In the five clusters from runs h on, 4% to 40% of them lost over a fifth of their time, and which ones changes within minutes. A relay with two shards on Zen 3 has a third of its time to spare, so it falls behind at 60% steal.
+- Selecting hosts does not avoid that. The 32 of l1 had lost at most 6% each in l0b, and one of them then lost 73%.
 - More shards do not pay (i4): twice the lanes make smaller batches and 38,000 bundles a second, the relays wait twice as long for a core, and the gaps are no shorter.
 - A relay chooses its shard count once, from its links' capacity, which says little about its load: `chi` and `den` send the most and have two shards, `smf` sends half as much and has four.
 

@@ -108,7 +108,7 @@ Seven tests failed with `-shards`.
 | `TestMaxLatencyHoldsBesideAnOverloadedRelay`, `TestSlowHolderHandsOver` | On links with one lane, a packet waited for three batches of 2 ms. The handover's gap was 282 to 310 ms in ten runs, against 276 to 294 without shards | The three loops share one interval: 276 to 294 ms |
 | Two of priorities | Eleven nodes have 0.7 cores together. Each shard defers by itself and has its own wake-ups, so 7 to 11 of 24 streams held, where 12 must | Skipped with `-shards`, because such a relay has one. Deferring in all shards at once would drop streams on a relay whose shards have their own cores |
 
-The shorter batches then failed three cases of `TestLinkTestMeasuresACircuitAndDisturbsNoStream`, which are now skipped with `-shards`. The cause is the batch interval, not the shards.
+The shorter batches then failed three cases of `TestLinkTestMeasuresACircuitAndDisturbsNoStream`, which were skipped with `-shards` until the streams took their detours during a test. The cause is the batch interval, not the shards.
 A real relay's interval is at most 0.5 ms, so the test's limit of 50 ms does not hold for it. This is the latency that a link test added at eight start times, in ms:
 
 | Circuit | One shard, 2 ms | Shards, 2 ms | One shard, 0.67 ms | Shards, 0.67 ms |
@@ -132,4 +132,35 @@ and such batches save a busy shard little, because they exceed its cache. Two sh
 
 The run with 14.5 ms also lost the most time to the hypervisor. Reading 256 KiB in an iteration instead of 1 MiB saved 5 to 8% with one shard in long batches, and nothing with two.
 
+### On the final build
+
+Three runs of `67295a7` had a 99th percentile of 8.7, 14.2 and 15.0 ms, without loss. In the two worse ones a shard was overloaded for 1% of the time, and the median was 3 ms instead of 1.3.
+These earlier runs of `2eec128` and `df109b9` shared two cores with a test run. Neither change is kept:
+
+| Change | Cores | Median, ms | 99th percentile, ms |
+| --- | --- | --- | --- |
+| None, two runs | 6.8, 7.0 | 1.2, 1.3 | 7.9, 7.9 |
+| A period of 1 ms | 6.2 | 1.6 | 7.7 |
+| Reading 192 KiB in an iteration, two runs | 6.6, 6.8 | 2.9, 1.2 | 12.9, 6.9 |
+
+A log of slow iterations shows what stands in the way. A shard spends 3% to 9% of its time in iterations of over 2.5 ms, and a source gateway, whose iteration counts in the latency, 4% to 11%.
+The busiest shard and gateway are about 85% busy, so any burst queues. The profile is flat: 45% in system calls and 9% in prefetches.
+
+### Eight shards at 8.1 Gbit/s
+
+They take 3.9 to 4.2 cores, and two take 1.6. A shard has only four packets for a link in each iteration, so the costs of a batch dominate: sending takes 2.4 times as long as with two shards,
+and reading 3.4 times. The shared budget takes about 5%. A period of 2 ms saves only a third (2.6 cores) and triples the median latency. Two shards are 74% busy, which is above the alarm's limit,
+and had a 99th percentile of 8.1 ms. So the default stays: the relay knows only its links' capacity, which is 180 Gbit/s here and 220 in the run at 30 Gbit/s.
+
 A default that follows the load would save most of the 2 cores that eight shards waste at 8.1 Gbit/s. The count would then have to grow on air, which moves streams and their logs between engines. That is not built.
+
+### The other figures
+
+| Benchmark | Result |
+| --- | --- |
+| `ceiling` with one shard and four, one run each at the same time (`67295a7`) | 7.4 and 33.3 Gbit/s |
+| Four sizes against one, beside simulations on 14 cores (`6713620`) | 1.00, 0.95 and 0.94 times the CPU time |
+| Random sizes against one, in the same runs | 1.36, 1.43 and 1.57 |
+| `peers` on an idle machine (`6713620`) | 4.7, 4.5 and 4.2 times SRT |
+
+`peers` misses the factor of 5. In a profile on a busy machine, its two gateways took about 60% of the nodes' time. Each relay has about 20 packets for a wake-up, and no function has over 9% of the samples.
