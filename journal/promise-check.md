@@ -41,12 +41,13 @@ The first pass ran from `9313eee6` to `a556bca1` while fixes landed, and the sec
 | Runs | First pass | `67295a77` |
 | --- | --- | --- |
 | Fixed scenarios of faults under load | 20 of 20 pass | 20 of 20 |
-| Reproductions of earlier defects, 107 in all | 104 pass, five of them not in every run. The other three are below | The 13 that ran pass |
+| Reproductions of earlier defects, 107 in all | 104 pass, five of them not in every run. The other three are below | The 14 that ran pass |
 | Random changes and faults, checked at the outputs | 24 of 36 seeds, and all 36 with the corrected checker | 2 of 3, and all 3 |
 | Random concurrent requests | 29 of 31 seeds, and all 31 with the corrected checker | 2 of 3. The third is below |
 | Mixed faults, restoration and takes | 33 of 36 | 7 of 7 |
 | Upgrades from `dbaeebd`, with at most two clusters on the cores | 4 of 4, two of them rolled back. One restored a backup of version 3 and raised the version again | 2 of 2 |
-| The same, beside four or more other clusters | 0 of 2 | 1 of 5 |
+| The same, with four clusters | | 2 of 2, as for a rolling restart of `dbaeebd` alone |
+| The same, with six clusters | 0 of 2 | 1 of 5 |
 
 Each passing upgrade ended with a relay's death. Four also had both planned paths cut with the managers paused, and restoration resumed delivery within 240 ms.
 The README's `demo` passed in a fresh clone of `a556bca1`, and as an installed binary outside it.
@@ -77,7 +78,7 @@ One control does not rule out a regression. The losses were not traced to one me
 - `undrain --wait` returned with one link in `exposed_failures` in 1 of 25 runs. None of 20 traced runs repeated it. In another, a drain was unsafe during a stall of the host.
 - One of five seeds with stalled nodes had one violation, which the client did not print. Its longest gap was 162 ms, it lost no reliable message, and the host stretched a stop to 94 ms. A second run had none.
 - A best-effort stream had a gap of 1,147 ms under four faults, beside a stall of 126 ms. A later build passed that seed.
-- With 10,000 bookings, a refusal took 5.4 s where the case allows 5 s, and a drain's preview ended at its limit of 30 s. They shared the cores. On idle CPU time only, they took 8.1 s and 84 s.
+- With 10,000 bookings, a refusal took 5.4 s where the case allows 5 s, and a drain's preview ended at its limit of 30 s. They shared the cores. On idle CPU time only, they took 8.1 s and 84 s. Alone, the refusal took 4.1 s at `67295a77`.
 
 ## Changed tests
 
