@@ -80,7 +80,7 @@ On real processes the goal of 70% is not reliably met: two runs at a CPU share o
 
 - Throughput falls to half of the load for 400 ms at a time. A full window alone then takes 150 to 190 ms to read, and the streams that are served reach 250 to 330 ms.
 - A link's round robin sends one packet of each stream, so the fastest streams were 335 ms late where the slowest were 155 ms.
-- A source gateway keeps 0 to 27% in the simulation at a steady capacity below its load, and kept none in one real run at 0.55. Its iterations last 30 ms and more, and its sign of saturation comes and goes. This is not traced further.
+- A source gateway keeps 0 to 27% in the simulation at a steady capacity below its load, and kept none in one real run at 0.55. Its iterations last 30 ms and more, and its sign of saturation comes and goes. This is not traced further. `TestTheStreamsThatFitALastingShortageOfTheSourceStayOnTime` is marked.
 
 ## The simulation kept its feeds
 

@@ -33,3 +33,10 @@ The third change shows no gain by itself in these runs. It stays, because it sav
 
 The longest gaps span the shortage. The host's scheduler gives some source gateways no time at all for that second, and the busiest relays a fifth of a core for a further half second.
 A link that was down then needs about 250 ms for its handshake and subscriptions, which wait behind data in a late node's socket. Keeping the cursors of such a link would save part of that.
+
+## In the simulation
+
+`runStallSchedule` stops a third of the nodes for up to 1 s, and leaves every node 90% of the CPU time that it used before.
+Of seeds 9 to 288, three have a gap of 319 to 352 ms that begins over 1 s after the stalls, and seed 261 has one of 2,063 ms that ends between 1 and 1.3 s after them.
+`TestGapsEndWithinASecondOfStallsWithoutSpareCPUTime` runs two of the three, and is marked. Whether they share a cause with `cpu-loss` is not traced.
+In seed 34, latency is still 2.95 s after 20 s, while the nodes remain short of CPU time.

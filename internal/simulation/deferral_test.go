@@ -8,6 +8,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
@@ -107,4 +108,16 @@ func TestTheStreamsThatFitALastingShortageStayOnTime(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTheStreamsThatFitALastingShortageOfTheSourceStayOnTime(t *testing.T) {
+	t.Parallel()
+	// minShare is capacityShare less the margin of TestTheStreamsThatFitALastingShortageStayOnTime.
+	const capacityShare, minShare = 0.8, 0.7
+	shortage := lastingShortage{nodeID: "in", streamCount: 30, capacityShare: capacityShare}
+	var symptom error
+	if share := measureOnTimeShare(t, shortage, 1); share < minShare {
+		symptom = fmt.Errorf("a share of %.2f of the streams was on time, expected at least %.2f", share, minShare)
+	}
+	knownbug.ExpectFailure(t, "deferral", symptom)
 }

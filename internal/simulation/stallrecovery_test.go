@@ -1,10 +1,14 @@
 package simulation
 
 import (
+	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 func TestRecoveryFromStallsWithoutSpareCPUTime(t *testing.T) {
@@ -14,6 +18,22 @@ func TestRecoveryFromStallsWithoutSpareCPUTime(t *testing.T) {
 		t.Errorf("the longest gap is %v, expected at most 500ms", longestGap)
 	}
 	checkPromises(t, network)
+}
+
+func TestGapsEndWithinASecondOfStallsWithoutSpareCPUTime(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	for _, seed := range []uint64{146, 230} {
+		network, _ := runStallSchedule(t, seed)
+		for _, violation := range network.Finish() {
+			if strings.Contains(violation, ": gap: ") {
+				symptom = errors.Join(symptom, fmt.Errorf("seed %d: %s", seed, violation))
+			} else {
+				t.Errorf("seed %d: %s", seed, violation)
+			}
+		}
+	}
+	knownbug.ExpectFailure(t, "recovery-after-a-shortage", symptom)
 }
 
 // runStallSchedule models a nearly full host that loses cores: a third of the nodes stop for 300 to 1,000 ms, and
