@@ -40,3 +40,6 @@ A link that was down then needs about 250 ms for its handshake and subscriptions
 Of seeds 9 to 288, three have a gap of 319 to 352 ms that begins over 1 s after the stalls, and seed 261 has one of 2,063 ms that ends between 1 and 1.3 s after them.
 `TestGapsEndWithinASecondOfStallsWithoutSpareCPUTime` runs two of the three, and is marked. Whether they share a cause with `cpu-loss` is not traced.
 In seed 34, latency is still 2.95 s after 20 s, while the nodes remain short of CPU time.
+
+Of overload seeds 581 to 1,380, only 638 fails: 32% of the bytes in the third second after the shortage are duplicates. The cause is not traced.
+`TestFewDuplicatesFollowARelayDeathDuringAShortage` is marked.

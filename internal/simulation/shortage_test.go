@@ -126,6 +126,19 @@ func TestCatchUpAdvancesOnALinkWhoseNewPacketsAreLate(t *testing.T) {
 	knownbug.TolerateFailure(t, "catch-up-after-a-partition", symptom)
 }
 
+func TestFewDuplicatesFollowARelayDeathDuringAShortage(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	for _, violation := range runOverloadSchedule(t, 638, true).Finish() {
+		if strings.Contains(violation, ": duplicate traffic: ") {
+			symptom = errors.New(violation)
+		} else {
+			t.Error(violation)
+		}
+	}
+	knownbug.ExpectFailure(t, "recovery-after-a-shortage", symptom)
+}
+
 func checkOverloadSchedule(t *testing.T, seed uint64) {
 	for _, lacksPrivileges := range []bool{false, true} {
 		t.Run(fmt.Sprint("lacksPrivileges=", lacksPrivileges), func(t *testing.T) {
