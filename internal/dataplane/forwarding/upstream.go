@@ -161,10 +161,14 @@ func (s *Stream) followEpoch(now monotime.Time, upstream *upstream, id wire.Pack
 	if !upstream.isSubscribed || s.hasYielded || s.precedesYield(id) || s.awaitsOtherPaths(now, upstream, id) || (!isSuccessor && now.Sub(s.receivedAt) < epochTimeout) {
 		return false
 	}
-	if isNewTerm && s.hasPosition(now) {
+	if isNewTerm && (s.output != nil || s.hasPosition(now)) {
 		id.Sequence = 0 // the new term continues the old one, so the receivers need all of it
 	}
+	positionedAt := s.positionedAt
 	s.startEpoch(now, s.findJoinPosition(now, id))
+	if isNewTerm && s.output != nil {
+		s.positionedAt = positionedAt // After an outage, addSkippedPackets requests the term's start as a catch-up.
+	}
 	return true
 }
 

@@ -176,6 +176,8 @@ func (r *Receiver) recordInterruption(departure monotime.Time, message Message) 
 		}
 	case fault.cause == api.CauseGatewayDown:
 		fault.lostCount = uint64(float64(r.computeMessageRate()) * duration.Seconds())
+	case fault.cause == api.CauseNetworkLoss:
+		fault.lostCount = r.estimateLossBeforeReplay(message, duration)
 	case duration > plan.MaxGap: // A merged stream normally changes its source gateway without a gap.
 		fault.cause = cmp.Or(fault.cause, api.CauseSourceSwitch)
 	}
@@ -198,6 +200,14 @@ func (r *Receiver) countLostMessages(message Message) uint64 {
 	remainder := float64(message.Number - r.latest.Number - 1)
 	estimate := r.messagesPerPacket * float64(message.Position.GetSequence()-r.latest.Position.GetSequence())
 	return uint64(remainder + modulus*max(0, math.Round((estimate-remainder)/modulus)))
+}
+
+// estimateLossBeforeReplay returns the number of messages between the latest one and message, which is the first of a
+// merge's new source gateway. The gap in the output, outputGap, bounds the effect of a change of the ingest clock.
+func (r *Receiver) estimateLossBeforeReplay(message Message, outputGap time.Duration) uint64 {
+	ingestGap := time.Duration(int32(message.Ingest-r.latest.Ingest)) * time.Microsecond
+	intervalCount := float64(r.computeMessageRate()) * min(ingestGap.Abs(), outputGap).Seconds()
+	return uint64(max(1, math.Round(intervalCount)-1))
 }
 
 // RecordOutputFailure notes that an output did not deliver lostCount messages between start and end.

@@ -23,6 +23,7 @@ type testStream struct {
 	ingestedAt, now monotime.Time
 	count           uint64
 	isUnbuffered    bool
+	takeoverCount   uint32
 }
 
 func newTestStream() *testStream {
@@ -38,7 +39,7 @@ func (s *testStream) skip(count int) {
 func (s *testStream) deliver(count int) {
 	for range count {
 		s.skip(1)
-		message := Message{Position: streampos.New(1, s.count), Ingest: uint32(s.ingestedAt / 1000), Number: uint16(s.count)}
+		message := Message{Position: streampos.New(1+s.takeoverCount, s.count), Ingest: uint32(s.ingestedAt / 1000), Number: uint16(s.count)}
 		if s.now = max(s.now, s.ingestedAt); !s.isUnbuffered {
 			message.PlayoutAt = s.ingestedAt.Add(playoutLatency)
 		}
@@ -76,6 +77,13 @@ func TestReceiverClassifiesEachInterruption(t *testing.T) {
 		"one lost message":            {func(s *testStream) { s.skip(1) }, "network-loss 8ms 1"},
 		"loss beyond the numbers":     {func(s *testStream) { s.skip(199_999) }, "network-loss 13m20s 199999"},
 		"finished sender":             {func(s *testStream) { s.Finish(s.now); s.pauseEncoder(time.Minute) }, ""},
+		"loss before a takeover": {
+			func(s *testStream) {
+				s.takeoverCount++
+				s.RecordDiscontinuity(api.CauseNetworkLoss)
+				s.skip(99)
+			}, "network-loss 400ms 99",
+		},
 		"switch": {
 			func(s *testStream) {
 				s.RecordDiscontinuity(api.CauseSourceSwitch)
