@@ -91,3 +91,42 @@ Two designs were not built:
 
 - **A neighbour of the dead relay wakes the stopped feeds that protect against it.** In the traces of the 14 longest gaps, that would have saved 12 to 35 ms of most. But one detour passed no such neighbour, so the longest gap would only fall from 76 to 68 ms.
 - **An ICMP error as a sign of death.** It would shorten only the crash of a process, which is the benchmark's fault, and not a dead host or a cut.
+
+## Feeds on a quiet, fast machine
+
+Alternating runs with at most 0.1% steal time, on a build with the changes above. Each cell has the longest gaps of three runs, in ms.
+
+| Feeds that a node keeps while it waits for a core | `full-rate` | `peak` | Cores |
+| --- | --- | --- | --- |
+| Those worth over 38 ms (kept) | 61, 89, 80 | 94, 90, 104 | 24.6 to 27.1 |
+| Those worth over 51 ms | 80, 70, 134 | 102, 87, 83 | 24.3 to 26.5 |
+| None | 81, 114, 82 | 150, 94, 91 | 23.3 to 25.9 |
+| `c0872c7` | 76, 78, 79 | 93, 96, 93 | 17.9 to 20.2 |
+
+On another machine, feeds that returned within 1 s in place of 10 gave 95 to 144 ms, and also yielding them only at a mean lag of 4 ms gave 85 to 216 ms. Neither was kept.
+
+## Where the time goes at `67295a77`
+
+| Alternating, ms | `9313eee6` | `67295a77` |
+| --- | --- | --- |
+| `peak` | 97, 107, 89 | 160, 84, 83 |
+| `full-rate` | 178 (5.4% steal time), 96, 74 | 141, 88, 54 |
+| `cpu-loss`, from 1 s after the shortage | 492, 345, 126 | 1,381, 222, 193 |
+
+The medians are lower and the worst quiet runs higher. In the two slow runs of the new build, the detection took 60 and 41 ms at the 99th percentile, so the longer limit on jitter may have a part. They were not traced.
+`silent` took 0.59 to 0.60 of the cores of `dbaeebd`, which had 10.9 to 11.5.
+
+One more run of `full-rate`:
+
+| Phase, ms | Half of the receivers | 90% | 99% | The last | The limit |
+| --- | --- | --- | --- | --- | --- |
+| Gap at the relay's death | 25 | 38 | 55 | 84 | About 15, plus the packet spacing |
+
+| Percent of the time at the fault | Computing | Sending | Waiting for a core | Idle |
+| --- | --- | --- | --- | --- |
+| Relays | 16 | 8 | 23 | 54 |
+| The busiest relay | 26 | 20 | 31 | 23 |
+| Gateways | 8 | 0.4 | 38 | 54 |
+
+In a traced run with 70 streams, the last receivers were behind detours of three to seven hops without a feed: 22 to 30 ms of detection, about 20 of subscription and 25 of replay.
+The same code reaches 25 to 33 ms with 25 streams, where most feeds flow. What stands in the way is the CPU time for those feeds, and for a wait for a core below 1 ms.
