@@ -42,7 +42,7 @@ Without its third part, seed 122 lost 239 messages although its second parent ha
 ## Open
 
 - While a link's new packets are late and gain nothing, a shared catch-up gets one packet in 600 ms. Overload seed 1175 then has a gap of 1.2 s, which it did not have before these changes.
-  `TestCatchUpAdvancesOnALinkWhoseNewPacketsAreLate` is marked. That seed no longer has the gap, nor has any from 581 to 1,380; no fix is confirmed.
+  `TestCatchUpAdvancesOnALinkWhoseNewPacketsAreLate` requires it to pass. That seed no longer has the gap, nor has any from 581 to 1,380; no fix is confirmed.
 - A relay that forwards nothing still forwards markers, so a graft behind it stays although it carries no packet (seed 1). It holds idle capacity until the fault ends.
 - After an outage beyond the source's retention, a relay waits until each of its parents has reported the packets expired. One that has only a standby feed never does, which cost 4 s.
 

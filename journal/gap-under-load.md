@@ -130,3 +130,14 @@ One more run of `full-rate`:
 
 In a traced run with 70 streams, the last receivers were behind detours of three to seven hops without a feed: 22 to 30 ms of detection, about 20 of subscription and 25 of replay.
 The same code reaches 25 to 33 ms with 25 streams, where most feeds flow. What stands in the way is the CPU time for those feeds, and for a wait for a core below 1 ms.
+
+These runs alternated on the slow machine, with 0.6% to 2.5% steal time:
+
+| Case | `9313eee6` | `141bd72b` |
+| --- | --- | --- |
+| `peak`: longest gap, ms | 283, 293, both with violations | 165, 282 |
+| `full-rate`: longest gap, ms | 202, 159 | 156, and 176 with violations |
+| `relay --output-gbps 30 --streams 3500`: 99th percentile of the latency, ms | 8.2, 9.0, 7.9 | 10.0, 8.0, 19.6 |
+
+The narrower rule for long batches may be the cause of the last row's worse runs. Neither it nor the limit on jitter was measured alone at a fault.
+Its threshold is 4 ms because 8 and 16 ms failed seed 153 of the priority schedules.

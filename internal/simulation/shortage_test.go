@@ -115,15 +115,9 @@ func TestOverloadSeedsThatFoundDefects(t *testing.T) {
 
 func TestCatchUpAdvancesOnALinkWhoseNewPacketsAreLate(t *testing.T) {
 	t.Parallel()
-	var symptom error
 	for _, violation := range runOverloadSchedule(t, 1175, true).Finish() {
-		if strings.Contains(violation, ": gap: s17@g1") {
-			symptom = errors.New(violation)
-		} else {
-			t.Error(violation)
-		}
+		t.Error(violation)
 	}
-	knownbug.TolerateFailure(t, "catch-up-after-a-partition", symptom)
 }
 
 func TestFewDuplicatesFollowARelayDeathDuringAShortage(t *testing.T) {
